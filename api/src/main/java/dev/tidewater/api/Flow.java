@@ -6,8 +6,10 @@ import static java.util.Objects.requireNonNull;
 import dev.tidewater.api.graph.Bridging;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.api.graph.PartitionKeys;
 import dev.tidewater.api.table.DeclaredTable;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +25,7 @@ public final class Flow {
     private final List<Node> nodes = new ArrayList<>();
     private final Set<Integer> unguarded = new HashSet<>();
     private final List<DeclaredTable<?, ?>> tables = new ArrayList<>();
+    final List<Sink<?>> sinks = new ArrayList<>();
     private final String jobName;
 
     /// Whether sessions and expiring values have the cells that Tidewater 0.1.0 gave them.
@@ -51,6 +54,7 @@ public final class Flow {
         Params given = new Params(params);
         job.define(flow, given);
         given.refuseUnread();
+        flow.sinks.forEach(Sink::finish);
         Graph graph = new Graph(job.name(), List.copyOf(flow.nodes), Set.copyOf(flow.unguarded))
                 .reading(List.copyOf(flow.tables));
         flow.tables.forEach(DeclaredTable::close);
@@ -119,6 +123,29 @@ public final class Flow {
     public <K, V> KeyedStream<K, V> bridge(
             String existingTopic, Codec<K> keyCodec, Codec<V> valueCodec, Function<K, V> tombstone) {
         return addBridge(existingTopic, keyCodec, valueCodec, erase(tombstone), Bridging.UNDECLARED);
+    }
+
+    /// Bridges a topic whose records have no keys, or none that matter. Each gets the number of its partition as its
+    /// key, and so keeps its order. Use [KeyedStream#keyBy] to key it by its contents.
+    public <V> KeyedStream<Integer, V> keylessBridge(String existingTopic, Codec<V> valueCodec, BridgeTime time) {
+        Codec<Integer> keys = erase(PartitionKeys.CODEC);
+        return bridge(existingTopic, keys, valueCodec, time);
+    }
+
+    /// Has a bridge begin each partition at its first record whose timestamp is this time or later, and not at its
+    /// oldest. That matters only when the job first gets the topic. Upgrades and restores go on where it was.
+    public void startAt(String bridgedTopic, Instant time) {
+        Node.Source source = Bridging.sourceOf(nodes, bridgedTopic);
+        if (source.bridging().isTable()) {
+            throw new IllegalArgumentException(
+                    "the table '" + bridgedTopic + "' needs all of its rows, so it has no start");
+        }
+        nodes.set(source.id(), source.with(source.bridging().from(requireNonNull(time))));
+    }
+
+    /// The same, but it begins where the topic ends when the job is created.
+    public void startAtEnd(String bridgedTopic) {
+        startAt(bridgedTopic, Bridging.END);
     }
 
     private <K, V> KeyedStream<K, V> addBridge(
@@ -209,6 +236,10 @@ public final class Flow {
 
     <K, V> KeyedStream<K, V> exchange(String name, List<Node.Feed> feeds, Codec<K> keyCodec, Codec<V> valueCodec) {
         return add(id -> new Node.Exchange(id, feeds, name, erase(keyCodec), erase(valueCodec)));
+    }
+
+    boolean isSource(int node) {
+        return nodes.get(node) instanceof Node.Source;
     }
 
     void leaveUnguarded(int node) {

@@ -4,6 +4,7 @@ import static dev.tidewater.api.Erasure.erase;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.graph.CausedBy;
+import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.api.graph.Node;
 import java.time.Duration;
 import java.util.List;
@@ -34,6 +35,16 @@ public final class KeyedStream<K, V> {
     public KeyedStream<K, V> unguarded() {
         flow.leaveUnguarded(node);
         return this;
+    }
+
+    /// Gives each value with the timestamp and the headers of its record. Call it on what [Flow#source] or a bridge
+    /// returns, before any other operator.
+    public KeyedStream<K, Received<V>> records() {
+        if (!flow.isSource(node)) {
+            throw new IllegalArgumentException("records() must come straight after flow.source or flow.bridge");
+        }
+        Envelope.Opener opener = (envelope, value) -> new Received<>(value, (Envelope) envelope);
+        return flow.add(id -> new Node.Transform(id, node, opener));
     }
 
     /// Replaces each value.
@@ -151,6 +162,19 @@ public final class KeyedStream<K, V> {
 
     /// Writes each value to a topic, under its key.
     public void sink(String topic, Codec<V> codec) {
-        flow.add(id -> new Node.Sink(id, node, topic, erase(codec)));
+        addSink(topic, erase(codec), Node.Sink.Kind.VALUES);
+    }
+
+    /// Writes a record for each value. The result can give it headers or another key, or make it a tombstone.
+    ///
+    /// @param value gives the record's value
+    public <T> Sink<V> sink(String topic, Function<V, T> value, Codec<T> codec) {
+        Sink<V> sink = new Sink<>(this, topic, value, codec);
+        flow.sinks.add(sink);
+        return sink;
+    }
+
+    void addSink(String topic, Codec<Object> codec, Node.Sink.Kind kind) {
+        flow.add(id -> new Node.Sink(id, node, topic, codec, kind));
     }
 }

@@ -15,7 +15,7 @@ public final class TableTime {
 
     private TableTime(Duration lateness, Duration delay, boolean loadsFirst) {
         BridgeTime time = BridgeTime.ownTimestamps(lateness, BridgeTime.Late.COUNT_ON_ARRIVAL);
-        this.bridging = new Bridging(time, null, new Bridging.Table(delay.toMillis(), loadsFirst));
+        this.bridging = new Bridging(time, null, new Bridging.Table(delay.toMillis(), loadsFirst), null);
     }
 
     /// What the topic holds when the job is created counts before every event, however old. Choose this for a

@@ -53,6 +53,23 @@ final class BatchHeaders {
         return holes;
     }
 
+    /// The offset after the last batch from an offset on that is gone or lacks records, or 0.
+    static long compactedTo(ByteBuffer fetched, long from) {
+        long compactedTo = 0;
+        long next = from;
+        for (int at = fetched.position(), end; (end = endOf(fetched, at)) > 0; at = end) {
+            long base = fetched.getLong(at);
+            int offsets = fetched.getInt(at + BatchFormat.LAST_OFFSET_DELTA) + 1;
+            if (fetched.getInt(at + BatchFormat.COUNT) < offsets) {
+                compactedTo = base + offsets;
+            } else if (base > next) {
+                compactedTo = base;
+            }
+            next = Math.max(next, base + offsets);
+        }
+        return compactedTo;
+    }
+
     /// The part of a fetch before its first batch with a transaction's records, or null if it has no such batch.
     static @Nullable ByteBuffer beforeTransaction(ByteBuffer fetched) {
         for (int at = fetched.position(), end; (end = endOf(fetched, at)) > 0; at = end) {

@@ -55,6 +55,7 @@ final class KafkaReader implements LogReader {
     private int askedLeaderEpoch;
     private int damagedFetches;
     private boolean hasTaken;
+    private long compactedTo;
     private boolean foundNothing;
     private boolean inFlight;
     private boolean closed;
@@ -385,7 +386,15 @@ final class KafkaReader implements LogReader {
                     : Math.max(next, BatchHeaders.baseOffset(batches));
             fetcher.onHoles(BatchHeaders.holes(batches, route.partition, from, records.fetchOffset()));
             hasTaken = true;
+        } else if (continuity.mayBeCompacted && isolation == Isolation.REPLICATED) {
+            compactedTo =
+                    Math.max(compactedTo, Math.min(BatchHeaders.compactedTo(batches, next), records.fetchOffset()));
         }
+    }
+
+    @Override
+    public long compactedTo() {
+        return compactedTo;
     }
 
     /// Copies a small part of a large response. Otherwise a slow reader would keep all the others' bytes alive.

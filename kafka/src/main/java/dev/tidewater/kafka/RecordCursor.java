@@ -1,5 +1,8 @@
 package dev.tidewater.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidewater.api.Headers;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import java.util.Arrays;
@@ -117,6 +120,20 @@ final class RecordCursor implements LogRecord {
     @Override
     public @Nullable Slice header(byte[] name) {
         return headersStart < recordEnd && bytes[headersStart] == 0 ? null : search(name);
+    }
+
+    @Override
+    public Headers headers() {
+        Headers.Builder all = new Headers.Builder();
+        at = headersStart;
+        Slice part = new Slice();
+        for (long count = varint(recordEnd); count > 0; count--) {
+            read(part, recordEnd);
+            String name = new String(part.toArray(), UTF_8);
+            read(part, recordEnd);
+            all.add(name, part.isNull() ? null : part.toArray());
+        }
+        return all.build();
     }
 
     private @Nullable Slice search(byte[] name) {

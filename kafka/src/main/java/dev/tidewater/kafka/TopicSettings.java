@@ -16,6 +16,9 @@ final class TopicSettings {
     static final long UNLIMITED = -1;
     /// The leader adopts this, once it has proved that it may trim the sink itself.
     private static final Duration SINK_RETENTION = Duration.ofDays(7);
+    /// The usual `input-retention`. The leader raises it to a longer one.
+    private static final Duration COMPACTION_LAG = Duration.ofDays(1);
+
     private static final Duration PULSE_RETENTION = Duration.ofMinutes(10);
     /// Kafka's default: 1 MiB, and the 12 bytes that precede a batch.
     private static final int USUAL_BATCH_BYTES = (1 << 20) + 12;
@@ -32,8 +35,9 @@ final class TopicSettings {
 
     private TopicSettings() {}
 
-    static Map<String, String> of(Topic.Use use, Durability durability, int replicas) {
-        Map<String, String> settings = required(use, durability);
+    static Map<String, String> of(Topic topic, Durability durability, int replicas) {
+        Topic.Use use = topic.use();
+        Map<String, String> settings = required(topic, durability);
         settings.put(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, Integer.toString(minInSync(replicas)));
         settings.put(TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Integer.toString(maxBatchBytes(use)));
         settings.put(TopicConfig.SEGMENT_BYTES_CONFIG, Integer.toString(SEGMENT_BYTES));
@@ -45,7 +49,9 @@ final class TopicSettings {
         if (durability == Durability.SYNCED) {
             settings.put(TopicConfig.INDEX_INTERVAL_BYTES_CONFIG, Integer.toString(SYNCED_INDEX_INTERVAL_BYTES));
         }
-        if (use == Topic.Use.SINK) {
+        if (topic.isCompactedSink()) {
+            settings.put(TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG, Long.toString(COMPACTION_LAG.toMillis()));
+        } else if (use == Topic.Use.SINK) {
             settings.put(TopicConfig.RETENTION_MS_CONFIG, Long.toString(SINK_RETENTION.toMillis()));
         } else if (use == Topic.Use.PULSE) {
             settings.put(TopicConfig.RETENTION_MS_CONFIG, Long.toString(PULSE_RETENTION.toMillis()));
@@ -62,9 +68,9 @@ final class TopicSettings {
     }
 
     /// What about `actual` would endanger the job's promises.
-    static List<String> faults(Topic.Use use, Durability durability, int replicas, Config actual) {
+    static List<String> faults(Topic topic, Durability durability, int replicas, Config actual) {
         List<String> faults = new ArrayList<>();
-        required(use, durability).forEach((name, value) -> {
+        required(topic, durability).forEach((name, value) -> {
             if (!value.equals(valueOf(actual, name))) {
                 String otherwise = name.equals(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG)
                         ? " (or set durability = replicated, if no power cut can reach all replicas)"
@@ -74,7 +80,7 @@ final class TopicSettings {
         });
         Map.of(
                         TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, minInSync(replicas),
-                        TopicConfig.MAX_MESSAGE_BYTES_CONFIG, leastBatchBytes(use))
+                        TopicConfig.MAX_MESSAGE_BYTES_CONFIG, leastBatchBytes(topic.use()))
                 .forEach((name, least) -> {
                     if (!valueOf(actual, name).matches("\\d+") || Long.parseLong(valueOf(actual, name)) < least) {
                         faults.add(name + " is " + valueOf(actual, name) + ", and must be at least " + least);
@@ -84,13 +90,16 @@ final class TopicSettings {
         return faults;
     }
 
-    private static Map<String, String> required(Topic.Use use, Durability durability) {
+    private static Map<String, String> required(Topic topic, Durability durability) {
+        Topic.Use use = topic.use();
         Map<String, String> settings = new HashMap<>();
         settings.put(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, "LogAppendTime");
         settings.put(TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "false");
         settings.put(
                 TopicConfig.CLEANUP_POLICY_CONFIG,
-                use == Topic.Use.COMPACTED ? TopicConfig.CLEANUP_POLICY_COMPACT : TopicConfig.CLEANUP_POLICY_DELETE);
+                use == Topic.Use.COMPACTED || topic.isCompactedSink()
+                        ? TopicConfig.CLEANUP_POLICY_COMPACT
+                        : TopicConfig.CLEANUP_POLICY_DELETE);
         if (use != Topic.Use.SINK && use != Topic.Use.PULSE) {
             // Only Tidewater knows what recovery still needs, so it does the trimming.
             settings.put(TopicConfig.RETENTION_MS_CONFIG, Long.toString(UNLIMITED));

@@ -107,7 +107,7 @@ public final class TopicSetup {
                                                 index -> index,
                                                 index -> requireNonNull(
                                                         orders.get(new Partition(topic.name(), index))))))
-                        .configs(TopicSettings.of(topic.use(), durability, REPLICAS)))
+                        .configs(TopicSettings.of(topic, durability, REPLICAS)))
                 .toList();
         join(admin.createTopics(requests).all());
     }
@@ -202,7 +202,7 @@ public final class TopicSetup {
     private List<Topic> createMissing(List<Topic> topics, Durability durability, int replicas) {
         List<NewTopic> requests = topics.stream()
                 .map(topic -> new NewTopic(topic.name(), topic.partitions(), (short) replicas)
-                        .configs(TopicSettings.of(topic.use(), durability, replicas)))
+                        .configs(TopicSettings.of(topic, durability, replicas)))
                 .toList();
         Map<String, KafkaFuture<Void>> results = admin.createTopics(requests).values();
         for (NewTopic topic : requests) {
@@ -311,7 +311,7 @@ public final class TopicSetup {
         Config settings = requireNonNull(
                 join(admin.describeConfigs(List.of(resource)).all()).get(resource));
         int replicas = described.partitions().getFirst().replicas().size();
-        List<String> faults = TopicSettings.faults(topic.use(), durability, replicas, settings);
+        List<String> faults = TopicSettings.faults(topic, durability, replicas, settings);
         int partitions = described.partitions().size();
         if (partitions < topic.partitions()
                 || (partitions > topic.partitions()
@@ -321,11 +321,13 @@ public final class TopicSetup {
         }
         ConfigEntry retention = settings.get(TopicConfig.RETENTION_MS_CONFIG);
         long retentionMs = Long.parseLong(retention.value());
+        ConfigEntry lag = settings.get(TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG);
         return new TopicState(
                 topic,
                 faults,
                 retentionMs < 0 ? null : Duration.ofMillis(retentionMs),
-                retention.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG);
+                retention.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG,
+                Duration.ofMillis(lag == null || lag.value() == null ? 0 : Long.parseLong(lag.value())));
     }
 
     private Collection<Node> brokers() {

@@ -10,5 +10,10 @@ import org.jspecify.annotations.Nullable;
 /// @param faults what would endanger the job's promises
 /// @param retention the age at which Kafka itself deletes records, or null if it never does
 /// @param hasOwnRetention whether that was set for the topic, and is not merely the brokers' default
+/// @param compactionLag the age before which Kafka compacts no record
 public record TopicState(
-        Topic topic, List<String> faults, @Nullable Duration retention, boolean hasOwnRetention) {}
+        Topic topic,
+        List<String> faults,
+        @Nullable Duration retention,
+        boolean hasOwnRetention,
+        Duration compactionLag) {}

@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
 import dev.tidewater.core.log.Partition;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -38,6 +40,15 @@ public final class TopicTrimmer {
         return offsets;
     }
 
+    /// The same for all of a topic's partitions, in order.
+    public List<Long> firstFrom(String topic, long timestampMs) {
+        List<Partition> partitions = IntStream.range(0, topics.identify(topic).partitions())
+                .mapToObj(index -> new Partition(topic, index))
+                .toList();
+        Map<Partition, Long> offsets = firstFrom(partitions.stream().collect(toMap(each -> each, _ -> timestampMs)));
+        return partitions.stream().map(offsets::get).toList();
+    }
+
     /// Deletes each partition's records before an offset, with a few requests to each broker. Returns the new starts.
     public Map<Partition, Long> trim(Map<Partition, Long> beforeOffsets) {
         // Offsets of a topic that was made again would delete records that nobody has read.
@@ -65,12 +76,19 @@ public final class TopicTrimmer {
     /// @param beforehand runs between the two
     public void takeOver(String topic, Runnable beforehand) {
         trim(Map.of(new Partition(topic, 0), 0L));
+        beforehand.run();
+        set(topic, TopicConfig.RETENTION_MS_CONFIG, TopicSettings.UNLIMITED);
+    }
+
+    /// Keeps Kafka from compacting a topic's records before they have this age.
+    public void delayCompaction(String topic, Duration lag) {
+        set(topic, TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG, lag.toMillis());
+    }
+
+    private void set(String topic, String setting, long value) {
         Map<ConfigResource, Collection<AlterConfigOp>> change = Map.of(
                 new ConfigResource(ConfigResource.Type.TOPIC, topic),
-                List.of(new AlterConfigOp(
-                        new ConfigEntry(TopicConfig.RETENTION_MS_CONFIG, Long.toString(TopicSettings.UNLIMITED)),
-                        AlterConfigOp.OpType.SET)));
-        beforehand.run();
+                List.of(new AlterConfigOp(new ConfigEntry(setting, Long.toString(value)), AlterConfigOp.OpType.SET)));
         join(topics.admin().incrementalAlterConfigs(change).all());
     }
 

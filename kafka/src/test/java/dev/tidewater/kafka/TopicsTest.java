@@ -169,7 +169,7 @@ class TopicsTest extends OnSharedBrokers {
 
         brokers.trimmer.takeOver(name, () -> recorded.add(brokers.setup.inspect(sink, Durability.SYNCED)));
 
-        assertThat(recorded).containsExactly(new TopicState(sink, List.of(), Duration.ofDays(7), true));
+        assertThat(recorded).containsExactly(new TopicState(sink, List.of(), Duration.ofDays(7), true, Duration.ZERO));
         rig.await(() -> brokers.setup.inspect(sink, Durability.SYNCED).retention() == null);
     }
 

@@ -32,6 +32,7 @@ import dev.tidewater.sim.invariant.SuccessorsAnswerAsOne;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.workload.Editions;
+import dev.tidewater.sim.workload.RecordsJob;
 import dev.tidewater.sim.workload.Traffic;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Scheduler;
@@ -80,12 +81,16 @@ public final class Restoring {
     private long items;
 
     public Restoring(long seed, @Nullable PrintStream trace) {
-        this.scenario = seed % 3 == 0 ? Scenario.drawForOperators(seed) : Scenario.drawPlain(seed);
+        this(seed % 3 == 0 ? Scenario.drawForOperators(seed) : Scenario.drawPlain(seed), trace);
+    }
+
+    Restoring(Scenario scenario, @Nullable PrintStream trace) {
+        this.scenario = scenario;
         this.traffic = (Traffic) scenario.workload();
         this.graph = Editions.dated(Editions.declaring(traffic.layout().graph(), Partitioning.ANY))
                 .under(Rules.NEWEST);
         this.scheduler = new Scheduler(trace);
-        this.dice = new Dice(~seed);
+        this.dice = new Dice(~scenario.seed());
         this.answers = new SuccessorsAnswerAsOne(graph);
         Layout first = new Layout(
                 graph,
@@ -166,7 +171,8 @@ public final class Restoring {
             case 1 -> new byte[] {(byte) 0xff, (byte) dice.below(4)};
             default -> ("k" + dice.below(10 + traffic.keys())).getBytes(UTF_8);
         };
-        Stored.Payload payload = new Stored.Payload(key, traffic.values().next(dice, scheduler.wallMs()), Map.of());
+        byte[] value = traffic.values().next(dice, scheduler.wallMs());
+        Stored.Payload payload = new Stored.Payload(key, value, RecordsJob.headersOf(graph, value));
         if (isAhead) {
             partition.replay(0, scheduler.wallMs() + dice.scale(100, 20_000), payload);
         } else {

@@ -115,6 +115,12 @@ public record Scenario(
         return new Scenario(seed, any.setup, any.workload, any.faults, any.operated, any.durationNs + 10 * SECOND);
     }
 
+    /// Headers, tombstones, compacted sinks and a keyless bridge.
+    static Scenario drawForRecords(long seed) {
+        Dice dice = new Dice(seed).split();
+        return draw(seed, dice, Traffic.drawForRecords(dice));
+    }
+
     /// What the log itself needs for each output, where that counts, and otherwise 0. A hot key's join gives thousands
     /// of pairs a second, and the smallest batches carry two hundred, so no engine could settle in the usual time.
     long logNsPerOutput() {

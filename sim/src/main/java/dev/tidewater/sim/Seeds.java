@@ -63,6 +63,9 @@ public final class Seeds {
     }
 
     private static Tally play(long seed, @Nullable PrintStream trace) {
+        if (seed % 23 == 9) {
+            playRecords(seed, trace);
+        }
         if (Restoring.isFor(seed)) {
             var _ = new Restoring(seed, trace).run();
             return Tally.NONE;
@@ -87,6 +90,16 @@ public final class Seeds {
             });
         }
         return tally;
+    }
+
+    private static void playRecords(long seed, @Nullable PrintStream trace) {
+        Scenario scenario = Scenario.drawForRecords(seed);
+        if (seed % 7 == 0) {
+            var _ = new Restoring(scenario, trace).run();
+        } else {
+            Simulation records = new Simulation(scenario, trace);
+            var _ = (seed % 17 < 3 ? records.withSavepoints() : records).run();
+        }
     }
 
     private synchronized void onPassed(Tally run) {

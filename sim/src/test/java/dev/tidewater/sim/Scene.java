@@ -153,7 +153,7 @@ final class Scene implements AutoCloseable {
                 Shapes.wiredFor(new Layout(Flow.graphOf(job, Map.of()), specOf(1, job, Formats.NEWEST)), Shapes.LAST));
     }
 
-    private Scene(Setup setup, Layout layout) {
+    Scene(Setup setup, Layout layout) {
         world = World.of(layout, setup, new Scheduler(null), new Dice(1));
         cluster = new Cluster(world, Shapes.wiredFor(layout, 0));
         source = world.brokers().partition(new Partition("in", 0));

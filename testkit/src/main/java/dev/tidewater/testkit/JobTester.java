@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Flow;
+import dev.tidewater.api.Headers;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.graph.CodecFlaws;
 import dev.tidewater.api.graph.Combination;
@@ -12,9 +13,11 @@ import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.GraphChange;
 import dev.tidewater.api.graph.GraphShape;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.api.graph.PartitionKeys;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -43,6 +46,10 @@ public final class JobTester {
     private final Instance replay;
     private final TestedTables tables;
     private final Queue<Applied> unreplayed = new ArrayDeque<>();
+
+    /// The sources that have got past their start.
+    private final Set<String> begun = new HashSet<>();
+
     private long timeMs;
     private long offset;
 
@@ -99,12 +106,18 @@ public final class JobTester {
 
     /// Sends a record to a source, a bridged topic or a shared table, through the job's own codecs. What a table is
     /// sent before any input, and before time moves, is loaded first. A later change waits for the table's delay.
+    /// The key for a keyless bridge is the number of a partition.
     public void send(String topic, Object key, Object value) {
         if (tables.has(topic)) {
             tables.send(topic, timeMs, key, value);
         } else {
-            encodeAndSend(source(topic), timeMs, key, value);
+            send(topic, key, value, Headers.NONE);
         }
+    }
+
+    /// Sends a record with headers to a source or a bridged topic.
+    public void send(String topic, Object key, Object value, Headers headers) {
+        encodeAndSend(source(topic), timeMs, key, value, headers);
     }
 
     /// Sends a record with a Kafka timestamp of its own to a bridged topic. It arrives at the tester's present time.
@@ -112,23 +125,35 @@ public final class JobTester {
     ///
     /// @param timestampMs negative for a record that has none
     public void send(String topic, Object key, Object value, long timestampMs) {
+        send(topic, key, value, timestampMs, Headers.NONE);
+    }
+
+    /// The same, with headers.
+    public void send(String topic, Object key, Object value, long timestampMs, Headers headers) {
         Node.Source source = source(topic);
         if (source.bridging().declaredTime() == null) {
             throw new IllegalArgumentException(
                     "records of '" + topic
                             + "' take the time at which they are sent: call advanceTo first, or bridge the topic with a BridgeTime");
         }
-        encodeAndSend(source, timestampMs, key, value);
+        encodeAndSend(source, timestampMs, key, value, headers);
     }
 
-    private void encodeAndSend(Node.Source source, long stampMs, Object key, Object value) {
-        apply(tested(source)
-                .event(
-                        offset++,
-                        timeMs,
-                        stampMs,
-                        FixedDefaults.during(() -> Codecs.encode(source.keyCodec(), key)),
-                        FixedDefaults.during(() -> Codecs.encode(source.valueCodec(), value))));
+    private void encodeAndSend(Node.Source source, long stampMs, Object key, Object value, Headers headers) {
+        sendTo(
+                source,
+                stampMs,
+                FixedDefaults.during(() -> Codecs.encode(source.keyCodec(), key)),
+                FixedDefaults.during(() -> Codecs.encode(source.valueCodec(), value)),
+                headers);
+    }
+
+    private void sendTo(
+            Node.Source source, long stampMs, byte @Nullable [] key, byte @Nullable [] value, Headers headers) {
+        if (begun.contains(source.topic()) || tested(source).beginsAt(timeMs, stampMs)) {
+            begun.add(source.topic());
+            apply(tested(source).event(offset++, timeMs, stampMs, key, value, headers));
+        }
     }
 
     /// Sends a tombstone: a record with this key and a null value.
@@ -145,7 +170,8 @@ public final class JobTester {
         if (tables.has(topic)) {
             tables.sendBytes(topic, timeMs, key, value);
         } else {
-            apply(tested(source(topic)).event(offset++, timeMs, timeMs, key, value));
+            boolean isGivenKey = key == null && PartitionKeys.areGiven(graph(), topic);
+            sendTo(source(topic), timeMs, isGivenKey ? Codecs.encode(Codecs.ints(), 0) : key, value, Headers.NONE);
         }
     }
 
@@ -196,6 +222,16 @@ public final class JobTester {
 
     /// Everything that a sink has been given so far.
     public <K, V> List<Emitted<K, V>> output(String topic, Codec<K> keyCodec, Codec<V> valueCodec) {
+        return records(topic, keyCodec, valueCodec).stream()
+                .map(record -> new Emitted<>(
+                        record.key(),
+                        requireNonNull(record.value(), "the sink has a tombstone: read it with records(...)"),
+                        record.timeMs()))
+                .toList();
+    }
+
+    /// The same, with headers and tombstones.
+    public <K, V> List<Written<K, V>> records(String topic, Codec<K> keyCodec, Codec<V> valueCodec) {
         if (versions.stream()
                 .flatMap(version -> version.nodes().stream())
                 .noneMatch(
@@ -204,9 +240,10 @@ public final class JobTester {
         }
         List<Output> written = written(topic);
         return FixedDefaults.during(() -> written.stream()
-                .map(output -> new Emitted<>(
+                .map(output -> new Written<K, V>(
                         Codecs.decode(keyCodec, requireNonNull(output.key())),
-                        Codecs.decode(valueCodec, requireNonNull(output.value())),
+                        output.value() == null ? null : Codecs.decode(valueCodec, output.value()),
+                        output.headers(),
                         output.timeMs()))
                 .toList());
     }

@@ -2,6 +2,7 @@ package dev.tidewater.testkit;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.graph.Rules;
@@ -116,7 +117,7 @@ public final class LaterStages {
         }
         records.sort(Comparator.comparingInt(record -> -precedence(stage, record)));
         stage.run.fireThrough(timeMs);
-        records.forEach(record -> stage.run.apply(timeMs, record.cause(), record.key(), record.value()));
+        records.forEach(record -> stage.run.apply(timeMs, record.cause(), record.key(), record.value(), Envelope.NONE));
     }
 
     /// A sender has run its own timers before the records that earlier stages' timers caused.

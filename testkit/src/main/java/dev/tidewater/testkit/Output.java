@@ -1,5 +1,6 @@
 package dev.tidewater.testkit;
 
+import dev.tidewater.api.Headers;
 import dev.tidewater.api.graph.Graph;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -10,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param lane where it was made; a later stage runs as a whole, as its lane 0
 /// @param key null only in a reject
-/// @param value null only in a reject
+/// @param value null only in a reject or a tombstone
 /// @param reason why the input was rejected, or null in a sink's record; free text, which equality ignores
+/// @param headers those that the job gave it
 @SuppressWarnings("ArrayRecordComponent") // Equality is by content.
 public record Output(
         String topic,
@@ -19,13 +21,25 @@ public record Output(
         long timeMs,
         byte @Nullable [] key,
         byte @Nullable [] value,
-        @Nullable String reason) {
+        @Nullable String reason,
+        Headers headers) {
+    public Output(
+            String topic,
+            Lane lane,
+            long timeMs,
+            byte @Nullable [] key,
+            byte @Nullable [] value,
+            @Nullable String reason) {
+        this(topic, lane, timeMs, key, value, reason, Headers.NONE);
+    }
+
     @Override
     public boolean equals(@Nullable Object other) {
         return other instanceof Output that
                 && topic.equals(that.topic)
                 && lane.equals(that.lane)
                 && timeMs == that.timeMs
+                && headers.equals(that.headers)
                 && Arrays.equals(key, that.key)
                 && Arrays.equals(value, that.value);
     }
@@ -38,7 +52,12 @@ public record Output(
     @Override
     public String toString() {
         return "%s at %d: %s = %s%s"
-                .formatted(topic, timeMs, hex(key), hex(value), reason == null ? "" : " (" + reason + ")");
+                .formatted(
+                        topic,
+                        timeMs,
+                        hex(key),
+                        hex(value) + (headers.equals(Headers.NONE) ? "" : " " + headers),
+                        reason == null ? "" : " (" + reason + ")");
     }
 
     private static String hex(byte @Nullable [] bytes) {

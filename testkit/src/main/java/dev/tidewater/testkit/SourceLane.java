@@ -99,7 +99,12 @@ public final class SourceLane {
         while (!waiting.isEmpty() && waiting.element().timeMs() <= timeMs) {
             Waiting due = waiting.remove();
             run.fireThrough(due.timeMs());
-            run.apply(due.timeMs(), due.cause(), due.input().key(), due.input().value());
+            run.apply(
+                    due.timeMs(),
+                    due.cause(),
+                    due.input().key(),
+                    due.input().value(),
+                    due.input().envelope());
         }
         run.fireThrough(timeMs);
         lateMs = 0;
@@ -133,7 +138,7 @@ public final class SourceLane {
             run.reject(timeMs, key, input.value(), MISPLACED);
         } else {
             lateMs = signal instanceof Signal.Dated ? Math.max(0, timeMs - ownMs) : 0;
-            run.apply(timeMs, Causes.ofEvent(lane, input.offset()), key, input.value());
+            run.apply(timeMs, Causes.ofEvent(lane, input.offset()), key, input.value(), input.envelope());
         }
     }
 
@@ -146,12 +151,15 @@ public final class SourceLane {
         Input.Origin origin = requireNonNull(copy.origin());
         boolean isKeyed = copy.key() != null && copy.key().length > 0;
         if (isKeyed && signal.ownMs() > timeMs) {
-            keepBridged(origin.lane().index(), Input.event(origin.offset(), signal.ownMs(), copy.key(), copy.value()));
+            keepBridged(
+                    origin.lane().index(),
+                    Input.event(origin.offset(), signal.ownMs(), copy.key(), copy.value())
+                            .in(copy.envelope()));
         } else if (isKeyed && signal.rejectsLate()) {
             run.reject(timeMs, copy.key(), copy.value(), "the record is late, or has no usable timestamp");
         } else {
             Lane last = new Lane(lane.stage(), Integer.MIN_VALUE + lane.index());
-            run.apply(timeMs, Causes.ofEvent(last, copy.offset()), copy.key(), copy.value());
+            run.apply(timeMs, Causes.ofEvent(last, copy.offset()), copy.key(), copy.value(), copy.envelope());
         }
     }
 

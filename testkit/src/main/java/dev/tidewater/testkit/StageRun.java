@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.api.graph.Node;
@@ -153,7 +154,7 @@ final class StageRun {
         }
     }
 
-    void apply(long timeMs, byte[] cause, byte @Nullable [] key, byte @Nullable [] value) {
+    void apply(long timeMs, byte[] cause, byte @Nullable [] key, byte @Nullable [] value, Envelope envelope) {
         if (timeMs < startMs) {
             return;
         }
@@ -170,14 +171,20 @@ final class StageRun {
                     cause,
                     new Bytes(key),
                     null,
-                    step -> step.pass(source.id(), tombstone.apply(Codecs.decode(source.keyCodec(), key))));
+                    step -> step.receive(
+                            source.id(), tombstone.apply(Codecs.decode(source.keyCodec(), key)), envelope));
         } else if (value == null) {
             reject(timeMs, key, null, "the value is null");
         } else {
             Node root = root(key, timeMs);
             Codec<Object> codec =
                     root instanceof Node.Source source ? source.valueCodec() : ((Node.Exchange) root).valueCodec();
-            attempt(timeMs, cause, new Bytes(key), value, step -> step.pass(root.id(), Codecs.decode(codec, value)));
+            attempt(
+                    timeMs,
+                    cause,
+                    new Bytes(key),
+                    value,
+                    step -> step.receive(root.id(), Codecs.decode(codec, value), envelope));
         }
     }
 
@@ -199,7 +206,7 @@ final class StageRun {
     }
 
     private boolean isStopped(Input input) {
-        apply(input.timestampMs(), Causes.ofEvent(lane, input.offset()), input.key(), input.value());
+        apply(input.timestampMs(), Causes.ofEvent(lane, input.offset()), input.key(), input.value(), input.envelope());
         return inheritance.takeStop();
     }
 

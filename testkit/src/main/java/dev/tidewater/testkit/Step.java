@@ -6,18 +6,21 @@ import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
+import dev.tidewater.api.Headers;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.State;
 import dev.tidewater.api.TableView;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.graph.CausedBy;
 import dev.tidewater.api.graph.Counters;
+import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.guard.Guard;
 import dev.tidewater.api.sharing.Handout;
 import dev.tidewater.api.table.TableVersion;
 import dev.tidewater.testkit.Store.Cell;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -45,6 +48,7 @@ final class Step {
     private final List<Output> outputs = new ArrayList<>();
     private final List<ExchangeRecord> exchanged = new ArrayList<>();
     private final Map<String, Long> counts = new HashMap<>();
+    private Envelope envelope = Envelope.NONE;
     private boolean isTimer;
     private long outputBytes;
     private long writtenBytes;
@@ -75,8 +79,14 @@ final class Step {
         this.key = key;
     }
 
+    /// Passes on the value of a stage's record.
+    void receive(int root, Object value, Envelope itsEnvelope) {
+        envelope = itsEnvelope;
+        pass(root, value);
+    }
+
     /// Gives a value that node `from` made to each node that reads it, depth first.
-    void pass(int from, Object made) {
+    private void pass(int from, Object made) {
         requireNonNull(made, "a value is null");
         List<Node> readers = topology.readersOf(from);
         Handout<Object> handout = topology.forkAfter(from).open(made);
@@ -86,7 +96,9 @@ final class Step {
                 case Node.Transform transform -> {
                     Object result = isTimer
                             ? CausedBy.applyForTimer(transform, key, value)
-                            : transform.function().apply(key, value);
+                            : transform
+                                    .function()
+                                    .apply(transform.function() instanceof Envelope.Opener ? envelope : key, value);
                     if (result != null) {
                         pass(transform.id(), result);
                     }
@@ -94,7 +106,10 @@ final class Step {
                 case Node.Keyed keyed -> keyed.function().onEvent(value, new NodeContext(keyed));
                 case Node.Sink sink -> {
                     byte[] bytes = encodeOutput(sink.codec(), value, keyBytes.array().length);
-                    outputs.add(new Output(sink.topic(), lane, timeMs, keyBytes.array(), bytes, null));
+                    outputs.add(
+                            sink.kind() == Node.Sink.Kind.VALUES
+                                    ? new Output(sink.topic(), lane, timeMs, keyBytes.array(), bytes, null)
+                                    : unpack(sink.topic(), bytes));
                 }
                 case Node.Exchange exchange ->
                     exchange.feeds().stream()
@@ -104,6 +119,17 @@ final class Step {
             }
         }
         handout.finish();
+    }
+
+    private Output unpack(String topic, byte[] packed) {
+        ByteBuffer in = ByteBuffer.wrap(packed);
+        int length = in.getInt();
+        byte[] value = length < 0 ? null : new byte[length];
+        if (value != null) {
+            in.get(value);
+        }
+        Headers headers = Codecs.headers().decode(packed, in.position(), in.remaining());
+        return new Output(topic, lane, timeMs, keyBytes.array(), value, null, headers);
     }
 
     void fire(Timer timer) {

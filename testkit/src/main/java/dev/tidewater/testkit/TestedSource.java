@@ -2,7 +2,10 @@ package dev.tidewater.testkit;
 
 import dev.tidewater.api.BridgeTime;
 import dev.tidewater.api.BridgeTime.OwnTimestamps;
+import dev.tidewater.api.Headers;
 import dev.tidewater.api.graph.Bridging;
+import dev.tidewater.api.graph.Envelope;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /// Makes the records that one source's lane gets in a [JobTester].
@@ -16,14 +19,23 @@ record TestedSource(Lane lane, Bridging bridging) {
     /// Stands for the bridged topic's only partition.
     private static final Lane BRIDGED = new Lane(Integer.MAX_VALUE, 0);
 
+    /// Whether a bridge that has passed over all records so far begins with this one.
+    boolean beginsAt(long clockMs, long stampMs) {
+        return bridging.start() == null
+                || clockMs > 0
+                || !Instant.ofEpochMilli(stampMs).isBefore(bridging.start());
+    }
+
     Sent tick(long offset, long clockMs) {
         return new Sent(lane, Input.tick(offset, laneMs(clockMs)), Signal.NONE);
     }
 
     /// @param stampMs negative for none
-    Sent event(long offset, long clockMs, long stampMs, byte @Nullable [] key, byte @Nullable [] value) {
+    Sent event(
+            long offset, long clockMs, long stampMs, byte @Nullable [] key, byte @Nullable [] value, Headers headers) {
+        Envelope envelope = Envelope.of(Math.max(stampMs, -1), headers);
         if (!(bridging.declaredTime() instanceof OwnTimestamps own)) {
-            return new Sent(lane, Input.event(offset, clockMs, key, value), Signal.NONE);
+            return new Sent(lane, Input.event(offset, clockMs, key, value).in(envelope), Signal.NONE);
         }
         boolean isHistory = clockMs == 0;
         boolean isUsable = stampMs >= 0 && (isHistory || stampMs - clockMs <= OwnTimestamps.MOST_AHEAD.toMillis());
@@ -31,7 +43,7 @@ record TestedSource(Lane lane, Bridging bridging) {
         long laneMs = isUsable && key != null && key.length > 0 ? laneMs(clockMs) : Math.max(0, laneMs(clockMs));
         return new Sent(
                 lane,
-                new Input(offset, laneMs, key, value, false, new Input.Origin(BRIDGED, offset)),
+                new Input(offset, laneMs, key, value, false, new Input.Origin(BRIDGED, offset)).in(envelope),
                 new Signal.Bridged(isUsable ? ownMs : Long.MIN_VALUE, own.late() == BridgeTime.Late.REJECT));
     }
 

@@ -5,20 +5,26 @@ import static java.util.Objects.requireNonNullElse;
 import dev.tidewater.api.BridgeTime;
 import dev.tidewater.api.ForeignCopies;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// What a job has declared about one of its bridges.
 ///
 /// @param table null unless it reads a keyed table
+/// @param start null to begin with the oldest record
 public record Bridging(
         @Nullable BridgeTime declaredTime,
         @Nullable ForeignCopies foreignCopies,
-        @Nullable Table table) {
+        @Nullable Table table,
+        @Nullable Instant start) {
     /// What a keyed table adds. See [dev.tidewater.api.TableTime].
     public record Table(long delayMs, boolean loadsFirst) {}
 
     public static final Bridging UNDECLARED = new Bridging(null);
+
+    /// The start of a bridge that leaves out all history.
+    public static final Instant END = Instant.MAX;
 
     /// For a topic that brokers stamp, and for a job from before bridges had to declare it.
     private static final BridgeTime PROMPT =
@@ -29,11 +35,15 @@ public record Bridging(
     }
 
     public Bridging(@Nullable BridgeTime declaredTime, @Nullable ForeignCopies foreignCopies) {
-        this(declaredTime, foreignCopies, null);
+        this(declaredTime, foreignCopies, null, null);
     }
 
     public Bridging with(ForeignCopies copies) {
-        return new Bridging(declaredTime, copies, table);
+        return new Bridging(declaredTime, copies, table, start);
+    }
+
+    public Bridging from(Instant time) {
+        return new Bridging(declaredTime, foreignCopies, table, time);
     }
 
     public boolean isTable() {

@@ -92,6 +92,7 @@ public record GraphChange(Graph old, Graph declared, Set<String> dropped) {
                 .or(() -> refusalWhileRunning(Stream.of(
                                 changedFeeders(),
                                 reusedTopics(),
+                                changedCompaction(),
                                 timersOutOfOrder(),
                                 changedTables(),
                                 joinsWithoutRows())
@@ -134,6 +135,15 @@ public record GraphChange(Graph old, Graph declared, Set<String> dropped) {
 
     private static List<String> feedersOf(Wiring.Stage stage, List<Wiring.Stage> all) {
         return stage.feeders().stream().map(feeder -> all.get(feeder).inWords()).toList();
+    }
+
+    private Stream<String> changedCompaction() {
+        Wiring wiring = old.wiring().extendedBy(declared);
+        return declared.nodes().stream()
+                .flatMap(node -> node instanceof Node.Sink sink ? Stream.of(sink) : Stream.empty())
+                .filter(sink -> wiring.compacts(sink.topic()) != (sink.kind() == Node.Sink.Kind.COMPACTED))
+                .map(sink -> "the sink %s would begin or cease to be compacted: write to a new topic"
+                        .formatted(sink.topic()));
     }
 
     private Stream<String> changedTables() {

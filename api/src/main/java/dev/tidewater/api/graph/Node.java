@@ -65,9 +65,22 @@ public sealed interface Node {
     }
 
     /// Writes to a topic that no other node writes to.
-    record Sink(int id, int input, String topic, Codec<Object> codec) implements Node {
+    record Sink(int id, int input, String topic, Codec<Object> codec, Kind kind) implements Node {
+        /// What its codec writes.
+        public enum Kind {
+            VALUES,
+            /// Whole records, as [Outgoing] does.
+            RECORDS,
+            /// The same, for a topic that Kafka compacts.
+            COMPACTED
+        }
+
         public Sink {
             codec = codec.forUse(Use.SINK);
+        }
+
+        public Sink(int id, int input, String topic, Codec<Object> codec) {
+            this(id, input, topic, codec, Kind.VALUES);
         }
     }
 

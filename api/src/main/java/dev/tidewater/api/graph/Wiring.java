@@ -46,7 +46,7 @@ public record Wiring(List<Stage> stages) {
     }
 
     /// An output topic, and the revision that added it.
-    public record Sink(String topic, int since) {}
+    public record Sink(String topic, int since, boolean compacted) {}
 
     /// That of a job's first version. Stages follow the order of their roots, and bridges come last.
     static Wiring of(List<Node> nodes) {
@@ -61,7 +61,8 @@ public record Wiring(List<Stage> stages) {
             List<Sink> sinks = nodes.stream()
                     .filter(node -> node instanceof Node.Sink
                             && Graph.rootAmong(nodes, node.id()).id() == root)
-                    .map(sink -> new Sink(((Node.Sink) sink).topic(), 0))
+                    .map(Node.Sink.class::cast)
+                    .map(sink -> new Sink(sink.topic(), 0, sink.kind() == Node.Sink.Kind.COMPACTED))
                     .toList();
             if (nodes.get(root) instanceof Node.Exchange exchange) {
                 List<Integer> feeders = exchange.feeds().stream()
@@ -88,6 +89,13 @@ public record Wiring(List<Stage> stages) {
                 .reduce(0, Math::max);
     }
 
+    /// Whether a topic is a sink that Kafka compacts.
+    public boolean compacts(String topic) {
+        return stages.stream()
+                .flatMap(stage -> stage.sinks.stream())
+                .anyMatch(sink -> sink.compacted && sink.topic.equals(topic));
+    }
+
     /// Whether it has all of a version's stages and sinks.
     public boolean covers(Graph version) {
         return extendedBy(version).equals(this);
@@ -109,7 +117,7 @@ public record Wiring(List<Stage> stages) {
             Stage known = all.get(index);
             Stream<Sink> added = stage.sinks.stream()
                     .filter(sink -> !known.writes(sink.topic))
-                    .map(sink -> new Sink(sink.topic, next));
+                    .map(sink -> new Sink(sink.topic, next, sink.compacted));
             all.set(
                     index,
                     new Stage(

@@ -153,7 +153,7 @@ public final class BinAssembler {
             ByteWriter cause = new ByteWriter();
             Entries.writeOriginalsCause(
                     cause, stage, new Origin(new LaneId(stage.index(), waiting.partition()), waiting.offset()));
-            Entries.writeRecord(scratch, new Slice().set(cause), waiting.key(), waiting.value());
+            Entries.writeRecord(scratch, new Slice().set(cause), waiting.key(), waiting.value(), waiting.envelope());
             addEntry(bin, waiting.timeMs());
             waitingThroughMs.accumulateAndGet(waiting.timeMs(), Math::max);
         }

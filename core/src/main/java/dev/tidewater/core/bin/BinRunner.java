@@ -3,6 +3,9 @@ package dev.tidewater.core.bin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Headers;
+import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bridge.Copies;
@@ -251,13 +254,28 @@ public final class BinRunner {
         }
         keptCause.truncate(0);
         Entries.writeEventCause(keptCause, place.lane(), place.offset());
-        keep(bin, place.timeMs(), entry.set(keptCause), record.key(), record.value());
+        Envelope envelope =
+                copied != null || programs.at(stampMs).readsEnvelopes ? envelopeOf(record, copied) : Envelope.NONE;
+        keep(bin, place.timeMs(), entry.set(keptCause), record.key(), record.value(), envelope);
         return true;
     }
 
-    private void keep(Bin bin, long timeMs, Slice cause, Slice key, Slice value) {
+    private static Envelope envelopeOf(LogRecord record, @Nullable Origin origin) {
+        return origin == null ? record.envelope() : record.copiedEnvelope();
+    }
+
+    /// Runs the step that has begun on an event. Returns why it is rejected, or null.
+    private @Nullable String run(LogRecord record, @Nullable Origin origin, long timeMs) {
+        Program program = programs.at(timeMs);
+        if (program.readsEnvelopes) {
+            step.envelope = envelopeOf(record, origin);
+        }
+        return program.runRecord(record.value());
+    }
+
+    private void keep(Bin bin, long timeMs, Slice cause, Slice key, Slice value, Envelope envelope) {
         scratch.truncate(0);
-        Entries.writeRecord(scratch, cause, key, value);
+        Entries.writeRecord(scratch, cause, key, value, envelope);
         bin.agenda.add(timeMs, entry.set(scratch));
         committer.onEventKept();
     }
@@ -393,7 +411,7 @@ public final class BinRunner {
         step.cause = causeOf(origin);
         step.beginHabit(stage.index());
         String refusal = refusalOf(record, origin, timeMs);
-        String rejection = refusal != null ? refusal : programs.at(timeMs).runRecord(record.value());
+        String rejection = refusal != null ? refusal : run(record, origin, timeMs);
         boolean isDone = !(aheadOfTimers && (rejection != null || hasTimedOutput(bin)))
                 && committer.finish(bin, rejection, record.value(), null);
         step.prefetcher.endKey();
@@ -411,7 +429,7 @@ public final class BinRunner {
         if (origin.timeMs() > timeMs) {
             keptCause.truncate(0);
             Entries.writeOriginalsCause(keptCause, stage, origin);
-            keep(bin, origin.timeMs(), entry.set(keptCause), copy.key(), copy.value());
+            keep(bin, origin.timeMs(), entry.set(keptCause), copy.key(), copy.value(), copy.copiedEnvelope());
             hasKeptLast = true;
             return true;
         }
@@ -585,6 +603,13 @@ public final class BinRunner {
     private void sendCopy(Bin bin, LogRecord record, long timeMs, long ownMs) {
         new Origin(lane, rewinds.originOffset(lane.index(), record.offset()), ownMs)
                 .write(scratch, signer, homeOf(record), record.key(), record.value());
+        if (programs.at(Math.max(timeMs, ownMs)).readsEnvelopes) {
+            Headers both = Headers.NONE
+                    .with(Origin.HEADER, scratch.toArray())
+                    .with(Envelope.HEADER, record.envelope().toBytes());
+            scratch.truncate(0);
+            Codecs.headers().encode(both, scratch);
+        }
         strays.onForwarded(Math.max(timeMs, ownMs));
         committer.forward(bin, forwardChannel, timeMs, record, scratch);
     }
@@ -603,7 +628,7 @@ public final class BinRunner {
             return;
         }
         if (exchanged.timeMs >= frontierMs) {
-            keep(bin, exchanged.timeMs, exchanged.cause, record.key(), exchanged.content);
+            keep(bin, exchanged.timeMs, exchanged.cause, record.key(), exchanged.content, Envelope.NONE);
         }
     }
 
@@ -643,9 +668,10 @@ public final class BinRunner {
             return false;
         }
         step.begin(bin, timeMs, key);
-        step.cause = causeOf(originOf(record));
+        Origin origin = originOf(record);
+        step.cause = causeOf(origin);
         step.isRehearsal = true;
-        programs.at(timeMs).runRecord(record.value());
+        run(record, origin, timeMs);
         step.isRehearsal = false;
         return !step.isCold;
     }
@@ -668,7 +694,7 @@ public final class BinRunner {
             committer.offset = record.offset();
             step.begin(bin, timeMs, record.key());
             step.cause = causeOf(origin);
-            programs.at(timeMs).runRecord(record.value());
+            run(record, origin, timeMs);
         }
     }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.graph.Graph;
+import dev.tidewater.api.graph.Outgoing;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
@@ -133,8 +134,24 @@ final class Committer {
             outputs.key(i, output.key);
             outputs.value(i, output.value);
             int channel = outputs.number(i);
-            produce(bin, channel, step.timeMs, channel < sinks ? step.keyHash : hashOf(output.key), kept);
+            if (outputs.isWhole(i)) {
+                produceWhole(bin, channel, kept);
+            } else {
+                produce(bin, channel, step.timeMs, channel < sinks ? step.keyHash : hashOf(output.key), kept);
+            }
         }
+    }
+
+    /// For an output whose value is a packed [Outgoing] record.
+    private void produceWhole(Bin bin, int channel, @Nullable ByteWriter kept) {
+        byte[] bytes = output.value.array();
+        int length = Outgoing.valueLength(bytes, output.value.offset());
+        int valueAt = output.value.offset() + Outgoing.VALUE_AT;
+        int headersAt = valueAt + Math.max(length, 0);
+        output.note.set(bytes, headersAt, output.value.offset() + output.value.length() - headersAt);
+        output.value.set(bytes, valueAt, length);
+        produce(bin, channel, step.timeMs, kept);
+        output.note.set(bytes, 0, -1);
     }
 
     /// Produces the next of some outputs that were kept.
@@ -196,7 +213,10 @@ final class Committer {
     }
 
     private void produce(Bin bin, int channel, long timeMs, @Nullable ByteWriter kept) {
-        produce(bin, channel, timeMs, hashOf(output.key), kept);
+        // A whole record's digest covers its headers, and tells a tombstone from an empty value.
+        boolean isWhole = channel != Stage.REJECTS && channel < sinks && !output.note.isNull();
+        int rest = isWhole ? 31 * hashOf(output.note) + output.value.length() : 0;
+        produce(bin, channel, timeMs, hashOf(output.key) + rest, kept);
     }
 
     private void produce(Bin bin, int channel, long timeMs, int keyHash, @Nullable ByteWriter kept) {

@@ -164,6 +164,9 @@ final class DueRunner {
         if (Entries.isTimer(due)) {
             return program.runTimer(entry.node, entry.tag);
         }
+        if (program.readsEnvelopes) {
+            step.envelope = entry.envelope();
+        }
         return Block.isIn(entry.cause) ? program.runTotal(entry.value) : program.runRecord(entry.value);
     }
 

@@ -93,7 +93,12 @@ final class Effects {
         }
 
         int number(int index) {
-            return fields[index * WIDTH];
+            return isWhole(index) ? ~fields[index * WIDTH] : fields[index * WIDTH];
+        }
+
+        /// Whether it was added with its number's complement, as a packed [dev.tidewater.api.graph.Outgoing] is.
+        boolean isWhole(int index) {
+            return fields[index * WIDTH] < 0;
         }
 
         Slice key(int index, Slice into) {

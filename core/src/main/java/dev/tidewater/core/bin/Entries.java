@@ -1,6 +1,7 @@
 package dev.tidewater.core.bin;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.Partition;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /// timer cause   0, stage, key length, key, ~node, tag with its sign flipped
 /// event cause   1, stage, lane, offset
 /// timer entry   0, its cause
-/// record entry  1, cause, key, value, length of the cause
+/// record entry  1, cause, key, value, any envelope, length of the cause
 /// ```
 /// A record sent to an exchange has its input's cause, followed by its index among what that input sent. It is the
 /// same on any replay, so it also tells repeats apart.
@@ -111,11 +112,12 @@ final class Entries {
         out.putLong(tag ^ Long.MIN_VALUE);
     }
 
-    static void writeRecord(ByteWriter out, Slice cause, Slice key, Slice value) {
+    static void writeRecord(ByteWriter out, Slice cause, Slice key, Slice value, Envelope envelope) {
         out.putByte(RECORD);
         cause.copyTo(out);
         ByteReader.putSized(out, key);
         ByteReader.putSized(out, value);
+        envelope.writeTo(out);
         out.putInt(cause.length());
     }
 
@@ -161,6 +163,12 @@ final class Entries {
 
     private static int endOf(Slice bytes) {
         return bytes.offset() + bytes.length();
+    }
+
+    /// That of the record entry which was read last.
+    Envelope envelope() {
+        return Envelope.read(
+                value.array(), value.offset() + Math.max(value.length(), 0), in.remaining() - Integer.BYTES);
     }
 
     /// Points this object's fields at an entry's parts.

@@ -130,7 +130,8 @@ public final class ItemTranslator implements Exporter.Translator {
                     timeMs,
                     original.lane().index(),
                     Rewinds.plainOffset(original.offset()),
-                    entries.value));
+                    entries.value,
+                    entries.envelope()));
         } else {
             leftOut.take(timeMs, entry);
         }

@@ -66,7 +66,8 @@ public final class OfflineTranslator implements Exporter.Translator {
                         bridged.timeMs() - leapMs,
                         bridged.partition(),
                         bridged.offset(),
-                        bridged.value());
+                        bridged.value(),
+                        bridged.envelope());
             case Item.Value _, Item.Timer _ -> item;
         };
     }
@@ -87,7 +88,8 @@ public final class OfflineTranslator implements Exporter.Translator {
                     Math.min(kept.timeMs() - leapMs, presentMs),
                     stage.binNumber(lane.index(), bin),
                     rank++,
-                    parts.value));
+                    parts.value,
+                    parts.envelope()));
         }
         records.clear();
     }

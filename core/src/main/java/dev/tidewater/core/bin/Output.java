@@ -2,6 +2,7 @@ package dev.tidewater.core.bin;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.ByteReader;
 
 /// A record that a bin has produced. It is reused, so a receiver copies what it keeps.
@@ -22,8 +23,13 @@ public final class Output {
 
     public final Slice key = new Slice();
     public final Slice value = new Slice();
-    /// The reason for a reject, or the origin of a forward.
+    /// The reason for a reject, the origin of a forward, or what [#hasHeaders].
     public final Slice note = new Slice();
+
+    /// Whether its note is in the form of [dev.tidewater.api.Codecs#headers], which unlike an origin begins with 0.
+    public boolean hasHeaders() {
+        return !note.isNull() && channel != Stage.REJECTS && (note.length() == 0 || note.array()[note.offset()] == 0);
+    }
 
     /// Appends all but the numbering to `out`.
     void writeContent(ByteWriter out) {

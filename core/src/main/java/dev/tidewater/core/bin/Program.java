@@ -6,6 +6,7 @@ import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.graph.CausedBy;
 import dev.tidewater.api.graph.Combination;
+import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.api.graph.FixedWindows;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.api.graph.Node;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class Program {
     final int version;
     final Layout layout;
+    final boolean readsEnvelopes;
     final @Nullable RecordOrder recordOrder;
     private final Step step;
     private final Suspects suspects;
@@ -72,6 +74,7 @@ final class Program {
         this.layout = layout;
         this.recordOrder = RecordOrder.of(layout);
         this.stage = stage;
+        this.readsEnvelopes = Envelope.isRead(layout.graph(), stage.root());
         this.loader = layout.graph().loader();
         Node root = layout.graph().nodes().get(stage.root());
         keyCodec = root instanceof Node.Source source ? source.keyCodec() : ((Node.Exchange) root).keyCodec();
@@ -180,6 +183,9 @@ final class Program {
         // In a later stage records come from the agenda too.
         boolean dropsAgenda = node.function().equals(CausedBy.EVENTS) && stage.kind() != Stage.Kind.EXCHANGE;
         Consumer<Object> next = readersOf(node.id(), timed && !dropsAgenda);
+        if (node.function() instanceof Envelope.Opener opener) {
+            return value -> next.accept(requireNonNull(opener.apply(step.envelope, value)));
+        }
         boolean asksForCause = node.function() instanceof CausedBy;
         int profiled = step.profiler.numberOf("map or filter "
                 + layout.graph().nodes().stream()
@@ -199,7 +205,9 @@ final class Program {
     }
 
     private Consumer<Object> sink(Node.Sink node, boolean timed) {
-        int channel = channelFor(new Channel.Sink(node.topic()), timed);
+        int number = channelFor(new Channel.Sink(node.topic()), timed);
+        // The complement has the committer unpack a whole record.
+        int channel = node.kind() == Node.Sink.Kind.VALUES ? number : ~number;
         ByteWriter bytes = step.effects.bytes;
         int profiled = step.profiler.numberOf("sink " + node.topic());
         return value -> {

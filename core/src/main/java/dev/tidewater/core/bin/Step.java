@@ -3,6 +3,7 @@ package dev.tidewater.core.bin;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.api.guard.Guard;
 import dev.tidewater.api.table.TableVersion;
 import dev.tidewater.core.log.Slice;
@@ -44,6 +45,8 @@ final class Step {
 
     Prefetcher prefetcher = Prefetcher.NONE;
     Object key = "";
+    /// That of its record. It is set only for a program that [Program#readsEnvelopes].
+    Envelope envelope = Envelope.NONE;
     /// See [Guard#announce].
     long call = Long.MIN_VALUE;
 

@@ -37,8 +37,11 @@ public final class Copies {
 
     /// Whether a record passes the limit, or its reader has left out its contents for their size.
     static boolean isTooLarge(LogRecord record, int mostBytes) {
-        return (record.key().isNull() && record.header(TOO_LARGE_HEADER) != null)
-                || !fits(record.key(), record.value(), mostBytes);
+        return isUnread(record) || !fits(record.key(), record.value(), mostBytes);
+    }
+
+    static boolean isUnread(LogRecord record) {
+        return record.key().isNull() && record.header(TOO_LARGE_HEADER) != null;
     }
 
     /// Why a copy cannot count at its own timestamp, in a lane that has reached `laneMs`.

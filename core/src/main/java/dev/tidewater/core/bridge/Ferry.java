@@ -3,6 +3,8 @@ package dev.tidewater.core.bridge;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.ForeignCopies;
 import dev.tidewater.api.graph.Bridging;
+import dev.tidewater.api.graph.Envelope;
+import dev.tidewater.api.graph.PartitionKeys;
 import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Header;
@@ -78,6 +80,8 @@ public final class Ferry implements AutoCloseable {
     private final Slice originBytes = new Slice();
     private final Header[] headers = {new Header(Origin.HEADER, originBytes)};
 
+    private final boolean isKeyless;
+    private boolean copiesEnvelopes;
     private int partitions;
     private boolean isScanning;
     private boolean hasFenced;
@@ -99,6 +103,7 @@ public final class Ferry implements AutoCloseable {
         this.spec = layout.spec();
         this.signer = signer;
         this.share = BridgeShare.of(layout, lane);
+        this.isKeyless = PartitionKeys.areGiven(layout.graph(), share.stage().topic());
         this.start = start;
         this.rewinds = rewinds;
         this.limit = limit;
@@ -110,6 +115,11 @@ public final class Ferry implements AutoCloseable {
         this.homes = new Appender[share.home().lanes()];
         Arrays.setAll(homes, home -> log.appender(share.home().partition(home)));
         this.toldMs = new long[homes.length];
+    }
+
+    /// Says whether the job may read the envelopes of the records that are still to be copied.
+    public void copyEnvelopes(boolean areRead) {
+        copiesEnvelopes = areRead;
     }
 
     /// Hears what this machine's own clock shows.
@@ -220,10 +230,11 @@ public final class Ferry implements AutoCloseable {
         }
     }
 
-    private void copy(int partition, LogRecord record) {
+    private void copy(int partition, LogRecord original) {
+        LogRecord record = isKeyless ? PartitionKeyed.of(original, partition) : original;
         Partition bridged = share.stage().partition(partition);
         if (Copies.wasCopied(spec, bridged, record)
-                || !isInput(bridged, record)
+                || !isInput(bridged, original)
                 || Copies.wasRejected(spec, bridged, record)) {
             return;
         }
@@ -249,15 +260,20 @@ public final class Ferry implements AutoCloseable {
                             mayBeLate || !clock.sorts() ? clock.timing() : Timing.OWN_OR_ARRIVAL)
                     .write(origin, signer, new LaneId(share.home().index(), home), key, value);
             originBytes.set(origin);
-            homes[home].append(
-                    key,
-                    value,
-                    RollbackHeader.with(
-                            rewinds.rollbackNumber(),
-                            Copies.isTooLarge(record, mostBytes)
-                                    ? new Header[] {headers[0], Copies.tooLargeHeader(mostBytes)}
-                                    : headers));
+            homes[home].append(key, value, RollbackHeader.with(rewinds.rollbackNumber(), headersOf(record, mostBytes)));
         }
+    }
+
+    private Header[] headersOf(LogRecord record, int mostBytes) {
+        if (Copies.isTooLarge(record, mostBytes)) {
+            return new Header[] {headers[0], Copies.tooLargeHeader(mostBytes)};
+        }
+        return copiesEnvelopes
+                ? new Header[] {
+                    headers[0],
+                    new Header(Envelope.HEADER, Slice.of(record.envelope().toBytes()))
+                }
+                : headers;
     }
 
     /// In the first format, only one lane's ledger knew of a partition's losses.

@@ -1,5 +1,7 @@
 package dev.tidewater.core.log;
 
+import dev.tidewater.api.Headers;
+import dev.tidewater.api.graph.Envelope;
 import org.jspecify.annotations.Nullable;
 
 /// Leaves all but the timestamp to another record.
@@ -29,5 +31,15 @@ public interface ForwardingRecord extends LogRecord {
     @Override
     default @Nullable Slice header(byte[] name) {
         return record().header(name);
+    }
+
+    @Override
+    default Headers headers() {
+        return record().headers();
+    }
+
+    @Override
+    default Envelope envelope() {
+        return record().envelope();
     }
 }

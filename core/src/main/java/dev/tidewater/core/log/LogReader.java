@@ -28,6 +28,12 @@ public interface LogReader extends AutoCloseable {
         return null;
     }
 
+    /// In a topic that may be compacted, the offset after the last batch that it has found thinned or gone, or 0. That
+    /// is known before any later record is shown.
+    default long compactedTo() {
+        return 0;
+    }
+
     /// Shows up to `limit` fetched records, starting with the one that [#peek] gives, without passing any.
     /// Call [#peek] again afterwards.
     void preview(int limit, Consumer<LogRecord> visitor);

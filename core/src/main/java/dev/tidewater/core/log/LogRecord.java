@@ -1,5 +1,7 @@
 package dev.tidewater.core.log;
 
+import dev.tidewater.api.Headers;
+import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.core.model.KeyHash;
 import org.jspecify.annotations.Nullable;
 
@@ -28,4 +30,18 @@ public interface LogRecord {
     /// The value of the last header with this UTF-8 name, or null if there is none. Valid until the next call.
     @Nullable
     Slice header(byte[] name);
+
+    /// A copy of all its headers.
+    Headers headers();
+
+    /// Its headers, and the timestamp that it has in the log.
+    default Envelope envelope() {
+        return Envelope.of(timestampMs(), headers());
+    }
+
+    /// That of its original, if it is a copy.
+    default Envelope copiedEnvelope() {
+        Slice bytes = header(Header.ENVELOPE);
+        return bytes == null ? Envelope.NONE : Envelope.read(bytes.array(), bytes.offset(), bytes.length());
+    }
 }

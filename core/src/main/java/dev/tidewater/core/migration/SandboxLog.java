@@ -1,5 +1,8 @@
 package dev.tidewater.core.migration;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidewater.api.Headers;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.Log;
@@ -24,7 +27,15 @@ public final class SandboxLog implements Log {
         void onAppend(Partition partition, LogRecord record);
     }
 
-    private record Appended(long offset, Slice key, Slice value, List<Header> headers) implements LogRecord {
+    private record Appended(long offset, Slice key, Slice value, List<Header> given) implements LogRecord {
+        @Override
+        public Headers headers() {
+            Headers.Builder all = new Headers.Builder();
+            given.forEach(header ->
+                    all.add(new String(header.name(), UTF_8), header.value().toArray()));
+            return all.build();
+        }
+
         @Override
         public long timestampMs() {
             return 0;
@@ -33,7 +44,7 @@ public final class SandboxLog implements Log {
         @Override
         public @Nullable Slice header(byte[] name) {
 
-            return headers.stream()
+            return given.stream()
                     .filter(header -> Arrays.equals(header.name(), name))
                     .map(Header::value)
                     .findFirst()

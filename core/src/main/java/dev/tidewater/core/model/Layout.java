@@ -169,6 +169,13 @@ public final class Layout {
         return names;
     }
 
+    /// Those, and its compacted sinks.
+    public Set<String> compactableTopics() {
+        Set<String> names = existingTopics();
+        topics().stream().filter(Topic::isCompactedSink).forEach(sink -> names.add(sink.name()));
+        return names;
+    }
+
     /// The topics whose partitions Tidewater does not place keys by, so that more may be added: existing ones,
     /// sinks and the ledger.
     public Set<String> growingTopics() {
@@ -239,7 +246,12 @@ public final class Layout {
                 Topic.Use use = stage.kind() == Stage.Kind.SOURCE ? Topic.Use.SOURCE : Topic.Use.EXCHANGE;
                 add.accept(new Topic(stage.topic(), stage.lanes(), use));
             }
-            stage.sinks(0).forEach(sink -> add.accept(new Topic(sink.topic(), stage.lanes(), Topic.Use.SINK)));
+            stage.sinks(0)
+                    .forEach(sink -> add.accept(new Topic(
+                            sink.topic(),
+                            stage.lanes(),
+                            Topic.Use.SINK,
+                            graph.wiring().compacts(sink.topic()))));
         }
         return List.copyOf(topics.values());
     }

@@ -2,8 +2,10 @@ package dev.tidewater.core.model;
 
 import dev.tidewater.api.graph.Graph;
 /// A topic that Tidewater creates. All are stamped by the broker's clock.
+///
+/// @param isCompactedSink whether it is a sink that Kafka compacts, and that is never trimmed
 
-public record Topic(String name, int partitions, Use use) {
+public record Topic(String name, int partitions, Use use, boolean isCompactedSink) {
     /// The largest batch of a source, and the largest record that is read from a compressed one. It holds the copy of
     /// any input that is not too large for the job.
     public static final int MAX_INPUT_BYTES = Graph.MAX_RECORD_BYTES + (64 << 10);
@@ -27,5 +29,9 @@ public record Topic(String name, int partitions, Use use) {
         /// A shared table's own topic, which is its users' from then on.
         COMPACTED,
         PULSE
+    }
+
+    public Topic(String name, int partitions, Use use) {
+        this(name, partitions, use, false);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.core.savepoint;
 
+import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.core.log.Slice;
 import java.io.IOException;
 import java.util.Set;
@@ -46,5 +47,6 @@ public sealed interface Item {
     /// records too.
     ///
     /// @param partition of the bridged topic, as is the offset
-    record Waiting(Slice key, long timeMs, int partition, long offset, Slice value) implements Item {}
+    record Waiting(Slice key, long timeMs, int partition, long offset, Slice value, Envelope envelope)
+            implements Item {}
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.log.Slice;
@@ -49,7 +50,7 @@ class OfflineTranslatorTest {
 
     private void add(long timeMs, Slice cause, String value) {
         ByteWriter entry = new ByteWriter();
-        Entries.writeRecord(entry, cause, Slice.of(new byte[1]), Slice.of(value.getBytes(UTF_8)));
+        Entries.writeRecord(entry, cause, Slice.of(new byte[1]), Slice.of(value.getBytes(UTF_8)), Envelope.NONE);
         Agenda.writeEntry(page, timeMs, new Slice().set(entry));
     }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Flow;
+import dev.tidewater.api.Headers;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.KeyedStream;
 import dev.tidewater.api.Params;
@@ -29,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 /// The only bin of one stage of a job with text for keys and values, driven by hand.
 final class OneBin {
     record Event(long offset, long timestampMs, Slice key, Slice value) implements LogRecord {
+        @Override
+        public Headers headers() {
+            return Headers.NONE;
+        }
+
         static Event of(long timeMs, String key, String value) {
             return new Event(0, timeMs, Slice.of(key.getBytes(UTF_8)), Slice.of(value.getBytes(UTF_8)));
         }

@@ -3,6 +3,7 @@ package dev.tidewater.core.bin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.wire.ByteReader;
@@ -86,7 +87,7 @@ class PortionsTest {
         } else {
             ByteWriter cause = new ByteWriter();
             Entries.writeEventCause(cause, new LaneId(0, due.lane()), due.offset());
-            Entries.writeRecord(entry, new Slice().set(cause), KEY, VALUE);
+            Entries.writeRecord(entry, new Slice().set(cause), KEY, VALUE, Envelope.NONE);
         }
         return new Slice().set(entry);
     }

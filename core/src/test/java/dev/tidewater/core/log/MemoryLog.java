@@ -1,5 +1,8 @@
 package dev.tidewater.core.log;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidewater.api.Headers;
 import dev.tidewater.core.model.Clock;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -21,7 +24,7 @@ public final class MemoryLog implements Log {
             long timestampMs,
             Slice key,
             Slice value,
-            Map<ByteBuffer, Slice> headers,
+            Map<ByteBuffer, Slice> named,
             boolean isStampedByBroker)
             implements LogRecord {
         public Stored(long offset, long timestampMs, Slice key, Slice value, Map<ByteBuffer, Slice> headers) {
@@ -30,7 +33,15 @@ public final class MemoryLog implements Log {
 
         @Override
         public Slice header(byte[] name) {
-            return headers.get(ByteBuffer.wrap(name));
+            return named.get(ByteBuffer.wrap(name));
+        }
+
+        @Override
+        public Headers headers() {
+            Headers.Builder all = new Headers.Builder();
+            named.forEach(
+                    (name, content) -> all.add(UTF_8.decode(name.duplicate()).toString(), content.toArray()));
+            return all.build();
         }
     }
 

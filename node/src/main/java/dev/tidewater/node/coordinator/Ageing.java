@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,16 +77,11 @@ final class Ageing {
     /// Without these, an upgraded job's topics would grow to twice their size. They are never so old that a record
     /// expires at once.
     private List<RecordAges.Note> byTimestamps(String topic, Duration retention, long presentMs) {
-        List<Partition> partitions = IntStream.range(0, topics.identify(topic).partitions())
-                .mapToObj(index -> new Partition(topic, index))
-                .toList();
         List<RecordAges.Note> notes = new ArrayList<>();
         for (int step = RecordAges.NOTES - 1; step > 0; step--) {
             long ageMs = retention.toMillis() / RecordAges.NOTES * step;
-            Map<Partition, Long> ends = new TopicTrimmer(topics)
-                    .firstFrom(partitions.stream().collect(toMap(each -> each, _ -> Math.max(0, presentMs - ageMs))));
             notes.add(new RecordAges.Note(
-                    ageMs, partitions.stream().map(ends::get).toList()));
+                    ageMs, new TopicTrimmer(topics).firstFrom(topic, Math.max(0, presentMs - ageMs))));
         }
         return notes;
     }

@@ -9,6 +9,7 @@ import dev.tidewater.kafka.TopicTrimmer;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Waits;
+import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.job.BridgeLimits;
 import dev.tidewater.node.job.JobRecord;
 import dev.tidewater.node.job.StoredAmendments;
@@ -93,15 +94,40 @@ final class TopicWatch implements Runnable {
         } catch (TopicAuthorizationException _) {
             return Stream.of("the topics' settings are not being checked; give coordinators DescribeConfigs on them");
         }
-        Duration retention = state.retention();
         return Stream.concat(
                 state.faults().isEmpty()
                         ? Stream.empty()
                         : Stream.of("the settings of topic %s have been changed: %s"
                                 .formatted(topic.name(), String.join("; ", state.faults()))),
-                trimsSinks && topic.use() == Topic.Use.SINK && retention != null
-                        ? takeOver(topic.name(), retention, state.hasOwnRetention())
-                        : Stream.empty());
+                trimsSinks && topic.use() == Topic.Use.SINK ? protect(state) : Stream.empty());
+    }
+
+    /// Keeps Kafka from removing output that a takeover or a restore point needs.
+    private Stream<String> protect(TopicState sink) {
+        String name = sink.topic().name();
+        if (sink.topic().isCompactedSink()) {
+            return delayCompaction(name, sink.compactionLag());
+        }
+        Duration retention = sink.retention();
+        return retention == null ? Stream.empty() : takeOver(name, retention, sink.hasOwnRetention());
+    }
+
+    private Stream<String> delayCompaction(String sink, Duration lag) {
+        Duration least = cluster.config().get(Setting.INPUT_RETENTION);
+        try {
+            if (lag.compareTo(least) < 0) {
+                new TopicTrimmer(topics).delayCompaction(sink, least);
+                LOG.info(
+                        "Topic {} had a min.compaction.lag.ms of {}, which is raised to input-retention",
+                        sink,
+                        lag.toMillis());
+            }
+            return Stream.empty();
+        } catch (KafkaException e) {
+            return Stream.of(
+                    "Kafka may compact output that a takeover needs; set the min.compaction.lag.ms of %s to %d (%s)"
+                            .formatted(sink, least.toMillis(), e.getMessage()));
+        }
     }
 
     /// @param isOwn false if the sink has only fallen back to the brokers' default, which replaces no earlier choice

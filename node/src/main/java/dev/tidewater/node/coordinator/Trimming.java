@@ -86,6 +86,7 @@ final class Trimming {
         cluster.config()
                 .find(Setting.SINK_RETENTION)
                 .ifPresent(given -> topicsFor(Topic.Use.SINK).forEach(sink -> retentions.put(sink, given)));
+        retentions.keySet().removeIf(cluster.layout().graph().wiring()::compacts);
         return retentions;
     }
 

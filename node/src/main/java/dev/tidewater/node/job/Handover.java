@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.tidewater.api.Partitioning;
 import dev.tidewater.api.graph.Graph;
+import dev.tidewater.api.graph.PartitionKeys;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.Layout;
@@ -118,6 +119,8 @@ final class Handover {
                         ("The sink %s has output of the job '%s', which could then come twice. Name a new sink. To go on in that one,"
                                         + " restore a final savepoint under the same name, while that job's topics are still there.")
                                 .formatted(topic.name(), saved.name()));
+            } else if (topic.isCompactedSink()) {
+                demandSamePlaces(topic);
             }
         }
         for (Stage stage : layout.stages()) {
@@ -125,8 +128,29 @@ final class Handover {
                 saved.stageFor(layout, stage).ifPresent(input -> {
                     checkInput(input, newInput);
                     demandSameRecords(input.name());
+                    demandSameKeys(layout, input.name());
                 });
             }
+        }
+    }
+
+    private void demandSamePlaces(Topic sink) {
+        if (former != null && !former.layout().topics().contains(sink)) {
+            throw new UserError(
+                    ("The compacted sink %s was not compacted before, or had another number of lanes. A key could then keep an old value"
+                                    + " in another partition for good. Name a new sink, or keep the lanes.")
+                            .formatted(sink.name()));
+        }
+    }
+
+    /// The savepoint tells by their keys which records it covers.
+    private void demandSameKeys(Layout layout, String topic) {
+        if (former != null
+                && PartitionKeys.areGiven(former.layout().graph(), topic)
+                        != PartitionKeys.areGiven(layout.graph(), topic)) {
+            throw new UserError(
+                    "Only one of this job and the savepoint's reads %s with flow.keylessBridge. Read it as that job did."
+                            .formatted(topic));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tidewater.node.job;
 
+import dev.tidewater.api.graph.Bridging;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.api.graph.Node;
@@ -15,18 +16,21 @@ import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.SourceLimits;
 import dev.tidewater.kafka.TopicIdentity;
 import dev.tidewater.kafka.TopicSetup;
+import dev.tidewater.kafka.TopicTrimmer;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.Token;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.config.Values;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /// Creates a job in Kafka. The record comes last, so a creation that was cut short is simply run again.
 public final class JobCreation {
@@ -164,7 +168,9 @@ public final class JobCreation {
         for (Node node : graph.nodes()) {
             if (node instanceof Node.Source source && source.bridgedTopic() != null) {
                 try {
-                    starts.put(source.bridgedTopic(), topics.startOffsets(source.bridgedTopic()));
+                    starts.put(
+                            source.bridgedTopic(),
+                            startsOf(source.bridgedTopic(), source.bridging().start(), topics));
                 } catch (LogGapException e) {
                     throw new UserError(
                             "The job reads an existing topic, but " + e.getMessage() + ". Create it first.", e);
@@ -172,6 +178,22 @@ public final class JobCreation {
             }
         }
         return starts;
+    }
+
+    private static List<Long> startsOf(String topic, @Nullable Instant start, Topics topics) {
+        List<Long> oldest = topics.startOffsets(topic);
+        if (start == null || start.isBefore(Instant.EPOCH)) {
+            return oldest;
+        }
+        if (start.equals(Bridging.END)) {
+            return topics.endOffsets(topic);
+        }
+        if (start.isAfter(Instant.now())) {
+            throw new UserError(
+                    "The bridge of %s is to start at %s, which has yet to come. Create the job then, or use flow.startAtEnd."
+                            .formatted(topic, start));
+        }
+        return new TopicTrimmer(topics).firstFrom(topic, start.toEpochMilli());
     }
 
     /// See [JobSpec#loadedBefore].

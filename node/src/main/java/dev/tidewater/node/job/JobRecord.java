@@ -179,7 +179,7 @@ public record JobRecord(
                 .withFencing(fencing)
                 .withTopics(topics)
                 .withGrowing(layout.growingTopics())
-                .withCompactable(layout.existingTopics());
+                .withCompactable(layout.compactableTopics());
     }
 
     /// The URL by which a node with these settings reaches the store.

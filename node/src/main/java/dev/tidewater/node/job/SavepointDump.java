@@ -163,6 +163,10 @@ public final class SavepointDump {
                 line.put("timeMs", waiting.timeMs());
                 line.put("partition", waiting.partition());
                 line.put("offset", waiting.offset());
+                if (waiting.envelope().headers() != null) {
+                    line.put("timestampMs", waiting.envelope().timestampMs());
+                    line.put("headers", waiting.envelope().headers().toString());
+                }
                 put(line, "value", waiting.value(), root instanceof Node.Source source ? source.valueCodec() : null);
             }
         }

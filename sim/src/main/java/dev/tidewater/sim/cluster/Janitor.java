@@ -12,6 +12,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.table.TableFold;
+import dev.tidewater.sim.log.Cleaner;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import java.util.Map;
@@ -61,13 +62,20 @@ public final class Janitor {
             }
         }
         world.layout().tableLogs().forEach(log -> trimTables(world.brokers().partition(log), needs));
-        needs.sinksFrom()
-                .forEach((sink, offset) -> world.brokers().partition(sink).trim(offset));
+        needs.sinksFrom().forEach((sink, offset) -> clean(world.brokers().partition(sink), offset));
         needs.ledgersFrom().forEach((ledger, offset) -> {
             if (offset > 0) {
                 trim(world.brokers().partition(ledger), offset);
             }
         });
+    }
+
+    private void clean(SimPartition sink, long before) {
+        if (world.layout().graph().wiring().compacts(sink.name().topic())) {
+            Cleaner.compactSink(sink, before);
+        } else {
+            sink.trim(before);
+        }
     }
 
     private static void trimTables(SimPartition tableLog, Needs needs) {

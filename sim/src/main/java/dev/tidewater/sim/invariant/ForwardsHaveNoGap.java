@@ -1,6 +1,7 @@
 package dev.tidewater.sim.invariant;
 
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.BridgeShare;
 import dev.tidewater.core.model.KeyHash;
@@ -19,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -69,11 +71,13 @@ public final class ForwardsHaveNoGap implements Invariant {
     }
 
     /// What has no key goes to the first lane to be rejected.
-    private void onBridged(BridgeShare share, int partition, Stored stored) {
+    private void onBridged(BridgeShare share, int partition, Stored original) {
+        Stored stored = original.keyedFor(layout.graph(), share.stage().partition(partition));
         byte[] key = stored.payload().key();
-        boolean isControl = key == null && stored.payload().headers().containsKey(Control.HEADER);
+        boolean isControl =
+                original.payload().key() == null && stored.payload().headers().containsKey(Control.HEADER);
         boolean isKeyed = key != null && key.length > 0;
-        if (isKeyed || !isControl) {
+        if (!isControl) {
             int home = key != null && isKeyed ? share.home().laneOf(KeyHash.of(key, 0, key.length)) : 0;
             waiting(new Route(
                             new LaneId(share.stage().index(), partition),
@@ -125,11 +129,19 @@ public final class ForwardsHaveNoGap implements Invariant {
             }
             if (next == null
                     || next.offset() != origin.offset()
+                    || !List.of(Envelope.NONE, originalOf(origin).envelope(false))
+                            .contains(copy.envelope(true))
                     || !Arrays.equals(next.payload().key(), payload.key())
                     || !Arrays.equals(next.payload().value(), payload.value())) {
                 throw broken("lane " + home + " got a copy of " + origin + ", but was owed " + next);
             }
         }
+    }
+
+    private Stored originalOf(Origin origin) {
+        return brokers.partition(layout.stage(origin.lane().stage())
+                        .partition(origin.lane().index()))
+                .at(origin.offset());
     }
 
     /// How many records have yet to be copied.

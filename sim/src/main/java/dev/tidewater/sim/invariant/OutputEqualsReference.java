@@ -230,7 +230,10 @@ public final class OutputEqualsReference implements Invariant {
                 payload.headers().containsKey(Control.HEADER),
                 origin == null
                         ? null
-                        : new Input.Origin(laneOf(origin.lane()), origin.offset(), binOf(lane, payload.key())));
+                        : new Input.Origin(laneOf(origin.lane()), origin.offset(), binOf(lane, payload.key())),
+                brokers.partition(layout.stage(lane.stage()).partition(lane.index()))
+                        .at(stored.offset())
+                        .envelope(origin != null));
         if (payload.key() != null || !input.control()) {
             total = -1;
         }
@@ -298,7 +301,8 @@ public final class OutputEqualsReference implements Invariant {
                 output.position().timeMs(),
                 payload.key(),
                 payload.value(),
-                null);
+                null,
+                payload.jobsHeaders());
         Queue<Output> queue = due.getOrDefault(streamOf(actual), new ArrayDeque<>());
         Output expected = queue.poll();
         if (!actual.equals(expected)) {

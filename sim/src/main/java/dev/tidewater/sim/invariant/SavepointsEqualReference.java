@@ -197,7 +197,8 @@ public final class SavepointsEqualReference implements Invariant {
                                 origin.timeMs(),
                                 origin.lane().index(),
                                 origin.offset(),
-                                Slice.of(record.payload().value()))));
+                                Slice.of(record.payload().value()),
+                                record.envelope(true))));
             }
         }
     }
@@ -238,7 +239,12 @@ public final class SavepointsEqualReference implements Invariant {
             case Item.Window window ->
                 List.of(window.operator(), window.startMs(), window.closingMs(), hex(window.total()));
             case Item.Waiting waiting ->
-                List.of(waiting.timeMs(), waiting.partition(), waiting.offset(), hex(waiting.value()));
+                List.of(
+                        waiting.timeMs(),
+                        waiting.partition(),
+                        waiting.offset(),
+                        hex(waiting.value()),
+                        waiting.envelope());
         };
         return stage + " " + item.getClass().getSimpleName() + " " + hex(item.key()) + fields;
     }

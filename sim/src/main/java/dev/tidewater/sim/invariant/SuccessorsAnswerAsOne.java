@@ -48,8 +48,8 @@ public final class SuccessorsAnswerAsOne implements Invariant {
 
     /// Takes in the record that a producer has just appended for a stage.
     public void onProduced(int stage, SimPartition partition) {
-        events.add(
-                new Event(stage, partition.name().index(), partition.records().getLast()));
+        events.add(new Event(
+                stage, partition.name().index(), partition.records().getLast().keyedFor(graph, partition.name())));
     }
 
     public void watchSinks(Layout layout, Brokers brokers) {
@@ -61,7 +61,13 @@ public final class SuccessorsAnswerAsOne implements Invariant {
                     OutputPosition at =
                             OutputPosition.read(Slice.of(payload.headers().get(OutputPosition.HEADER)));
                     sent.add(new Output(
-                            sink.topic(), new Lane(at.stage(), 0), at.timeMs(), payload.key(), payload.value(), null));
+                            sink.topic(),
+                            new Lane(at.stage(), 0),
+                            at.timeMs(),
+                            payload.key(),
+                            payload.value(),
+                            null,
+                            payload.jobsHeaders()));
                 }));
     }
 
@@ -76,10 +82,11 @@ public final class SuccessorsAnswerAsOne implements Invariant {
             run.accept(
                     new Lane(event.stage(), 0),
                     Input.event(
-                            offset++,
-                            record.timestampMs(),
-                            record.payload().key(),
-                            record.payload().value()));
+                                    offset++,
+                                    record.timestampMs(),
+                                    record.payload().key(),
+                                    record.payload().value())
+                            .in(record.envelope(false)));
         }
         run.times().sourceLanes().forEach(lane -> run.accept(lane, Input.tick(Long.MAX_VALUE, END_OF_TIME_MS)));
     }
@@ -116,7 +123,7 @@ public final class SuccessorsAnswerAsOne implements Invariant {
         outputs.forEach(output -> {
             List<String> own =
                     values.computeIfAbsent(prefix + output.topic() + " " + hex(output.key()), _ -> new ArrayList<>());
-            own.add((isReject(output) ? "" : output.timeMs() + ":") + hex(output.value()));
+            own.add((isReject(output) ? "" : output.timeMs() + ":") + hex(output.value()) + output.headers());
             if (isReject(output)) {
                 Collections.sort(own);
             }

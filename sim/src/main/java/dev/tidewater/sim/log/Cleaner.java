@@ -10,10 +10,22 @@ public final class Cleaner {
 
     /// Removes every record that a later one with its key has replaced.
     public static void compact(SimPartition partition) {
+        compact(partition, partition.end(), false);
+    }
+
+    /// The same among the records before an offset, whose tombstones go too.
+    public static void compactSink(SimPartition partition, long before) {
+        compact(partition, before, true);
+    }
+
+    private static void compact(SimPartition partition, long before, boolean dropsTombstones) {
         Set<ByteBuffer> keys = new HashSet<>();
-        for (Stored record : partition.records().reversed()) {
+        for (Stored record :
+                partition.records().subList(0, partition.indexOf(before)).reversed()) {
             byte[] key = record.payload().key();
-            if (key != null && !keys.add(ByteBuffer.wrap(key))) {
+            if (key != null
+                    && (!keys.add(ByteBuffer.wrap(key))
+                            || (dropsTombstones && record.payload().value() == null))) {
                 int offset = Math.toIntExact(record.offset());
                 partition.abort(offset, offset + 1);
             }

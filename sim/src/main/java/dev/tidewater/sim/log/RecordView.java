@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.Headers;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import java.util.Arrays;
@@ -79,5 +80,10 @@ final class RecordView implements LogRecord {
         Map<String, byte @Nullable []> headers = shown().payload().headers();
         String text = headers.isEmpty() ? "" : new String(name, UTF_8);
         return headers.containsKey(text) ? place(headers.get(text), header) : null;
+    }
+
+    @Override
+    public Headers headers() {
+        return shown().payload().allHeaders();
     }
 }

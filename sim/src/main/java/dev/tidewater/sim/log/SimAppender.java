@@ -10,7 +10,7 @@ import dev.tidewater.core.log.Lease;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.sim.log.Stored.Payload;
 import java.util.ArrayDeque;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -47,7 +47,7 @@ final class SimAppender implements Appender {
 
     @Override
     public void append(Slice key, Slice value, Header... headers) {
-        Map<String, byte @Nullable []> copies = new HashMap<>(4);
+        Map<String, byte @Nullable []> copies = new LinkedHashMap<>(4);
         for (Header header : headers) {
             copies.put(new String(header.name(), UTF_8), copy(header.value()));
         }

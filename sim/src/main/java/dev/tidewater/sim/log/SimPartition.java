@@ -80,6 +80,16 @@ public final class SimPartition {
         return List.copyOf(records.subList(indexOf(offset), records.size()));
     }
 
+    /// The first record from an offset on.
+    public Stored at(long offset) {
+        return records.get(indexOf(offset));
+    }
+
+    /// The offset after the last hidden record before this one, or 0.
+    long hiddenTo(long offset) {
+        return aborted.isEmpty() ? 0 : aborted.previousSetBit(Math.toIntExact(offset) - 1) + 1L;
+    }
+
     public long start() {
         return start;
     }

@@ -134,6 +134,11 @@ final class SimReader implements LogReader {
     }
 
     @Override
+    public long compactedTo() {
+        return partition.hiddenTo(fetchedTo);
+    }
+
+    @Override
     public boolean atEnd() {
         return position >= reportedEnd;
     }

@@ -1,5 +1,13 @@
 package dev.tidewater.sim.log;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Headers;
+import dev.tidewater.api.graph.Envelope;
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.api.graph.Outgoing;
+import dev.tidewater.api.graph.PartitionKeys;
 import dev.tidewater.core.bridge.Leftovers;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
@@ -23,6 +31,22 @@ public record Stored(long offset, long timestampMs, boolean isStampedByBroker, l
 
     public Stored withTimestamp(long newMs) {
         return new Stored(offset, newMs, isStampedByBroker, producer, payload);
+    }
+
+    /// With the key that a version of a job goes by, if it lies in this partition.
+    public Stored keyedFor(Graph job, Partition partition) {
+        if (!PartitionKeys.areGiven(job, partition.topic())) {
+            return this;
+        }
+        byte[] key = Codecs.encode(Codecs.ints(), partition.index());
+        return new Stored(
+                offset, timestampMs, isStampedByBroker, producer, new Payload(key, payload.value(), payload.headers()));
+    }
+
+    /// Its own, or its original's if it is a copy.
+    public Envelope envelope(boolean isCopy) {
+        byte[] copied = requireNonNullElse(payload.headers().get(Envelope.HEADER), new byte[0]);
+        return isCopy ? Envelope.read(copied, 0, copied.length) : Envelope.of(timestampMs, payload.allHeaders());
     }
 
     /// The time that it takes its lane to, if that is a source's.
@@ -56,6 +80,17 @@ public record Stored(long offset, long timestampMs, boolean isStampedByBroker, l
             return kind.mayBeForward() && origin(signer, lane) == null
                     ? new Signal.ForeignCopy(Leftovers.rejectedFromRules(kind, partition))
                     : null;
+        }
+
+        public Headers allHeaders() {
+            Headers.Builder all = new Headers.Builder();
+            headers.forEach(all::add);
+            return all.build();
+        }
+
+        /// Those that a job has given its output.
+        public Headers jobsHeaders() {
+            return headers.size() <= 1 ? Headers.NONE : Outgoing.jobsOwn(allHeaders());
         }
 
         int bytes() {

@@ -13,6 +13,7 @@ import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.graph.Bridging;
 import dev.tidewater.api.graph.Combination;
+import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.api.graph.FixedWindows;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
 /// Later versions of any job. Each marks every output and changes the numbers that its functions take in, so a step
 /// that runs under the wrong version shows. Its timers also write to sinks that only events did. Before a window whose
 /// values are combined, the maps change the numbers too. Bridges keep time in another way in each.
-/// Other sources have either partitioning.
+/// Other sources have either partitioning. Every other one reads no envelopes.
 public final class Editions {
     private static final List<BridgeTime> BRIDGE_TIMES = List.of(
             BridgeTime.ownTimestamps(Duration.ofMillis(50), BridgeTime.Late.REJECT),
@@ -72,6 +73,11 @@ public final class Editions {
                 first.name(),
                 first.nodes().stream()
                         .map(node -> switch (node) {
+                            case Node.Sink sink when sink.kind() != Node.Sink.Kind.VALUES -> sink;
+                            case Node.Transform map
+                            when map.function() instanceof Envelope.Opener opener && mark % 2 == 1 ->
+                                new Node.Transform(
+                                        map.id(), map.input(), (_, value) -> opener.apply(Envelope.NONE, value));
                             case Node.Sink sink ->
                                 new Node.Sink(sink.id(), sink.input(), sink.topic(), new Marked(sink.codec(), mark));
                             // An upgrade cannot turn a built-in window into another kind of function. Its salt differs
@@ -201,7 +207,8 @@ public final class Editions {
     /// The same job under another name, which bridges the first one's sources, and puts a prefix before its sinks.
     public static Graph beside(Graph graph, String name, String prefix) {
         return changed(graph, name, node -> switch (node) {
-            case Node.Sink sink -> new Node.Sink(sink.id(), sink.input(), prefix + sink.topic(), sink.codec());
+            case Node.Sink sink ->
+                new Node.Sink(sink.id(), sink.input(), prefix + sink.topic(), sink.codec(), sink.kind());
             case Node.Source source -> {
                 String topic = requireNonNullElse(source.bridgedTopic(), source.topic());
                 yield new Node.Source(

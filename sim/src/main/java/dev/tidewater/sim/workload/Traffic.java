@@ -94,7 +94,17 @@ public record Traffic(Layout layout, Values values, int keys, int perSecond, dou
                 Flow.graphOf(new TablesJob(), Map.of("unit", dice.oneOf(100, 700, 3_000) + "ms")),
                 TablesJob.ACCOUNTS,
                 (each, wallMs) -> OperatorsJob.value(wallMs, each.below(256)));
-        JobSpec drawn = any.layout.spec();
+        return any.ofNewJob(Map.of(TablesJob.ACCOUNTS, List.of((long) dice.below(5))));
+    }
+
+    /// For the job that reads and writes whole records.
+    public static Traffic drawForRecords(Dice dice) {
+        return draw(dice, Flow.graphOf(new RecordsJob(), Map.of()), RecordsJob.BRIDGED, OrderJob::value)
+                .ofNewJob(Map.of());
+    }
+
+    private Traffic ofNewJob(Map<String, List<Long>> loaded) {
+        JobSpec drawn = layout.spec();
         JobSpec spec = new JobSpec(
                         drawn.lanes(),
                         drawn.bins(),
@@ -102,14 +112,9 @@ public record Traffic(Layout layout, Values values, int keys, int perSecond, dou
                         drawn.exchangeBins(),
                         drawn.secret(),
                         drawn.startOffsets())
-                .loading(Map.of(TablesJob.ACCOUNTS, List.of((long) dice.below(5))));
+                .loading(loaded);
         return new Traffic(
-                new Layout(any.layout.graph(), spec),
-                any.values,
-                any.keys,
-                Math.min(any.perSecond, 80),
-                any.oddShare,
-                any.lullShare);
+                new Layout(layout.graph(), spec), values, keys, Math.min(perSecond, 80), oddShare, lullShare);
     }
 
     /// The partitioning of a job's sources goes with its shape. So does whether a new job is one that 0.4.0 created,
@@ -203,7 +208,7 @@ public record Traffic(Layout layout, Values values, int keys, int perSecond, dou
                 ? bridged.partitionOf(key)
                 : world.input(new LaneId(stage.index(), stage.laneOf(KeyHash.of(key, 0, key.length))));
         if (!dice.chance(oddShare)) {
-            home.produce(new Payload(key, value, Map.of()));
+            home.produce(new Payload(key, value, RecordsJob.headersOf(layout.graph(), value)));
             return;
         }
         SimPartition any = bridged != null
@@ -221,7 +226,7 @@ public record Traffic(Layout layout, Values values, int keys, int perSecond, dou
             case 8 -> any.skip(dice.between(1, 5));
             case 9 -> any.produce(new Payload(new byte[] {(byte) 0xff, key[1]}, value, Map.of()));
             default -> {
-                Payload payload = new Payload(key, value, Map.of());
+                Payload payload = new Payload(key, value, RecordsJob.headersOf(layout.graph(), value));
                 if (bridged != null) {
                     any.replay(
                             0,

@@ -1,6 +1,7 @@
 package dev.tidewater.state.savepoint;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.savepoint.Item;
 import dev.tidewater.core.wire.ByteReader;
@@ -13,6 +14,7 @@ final class ItemCodec {
     private static final int TIMER = 2;
     private static final int WINDOW = 3;
     private static final int WAITING = 4;
+    private static final int WAITING_IN_ENVELOPE = 5;
 
     private ItemCodec() {}
 
@@ -40,11 +42,15 @@ final class ItemCodec {
                 ByteReader.putSized(out, window.total());
             }
             case Item.Waiting waiting -> {
-                out.putByte(WAITING);
+                boolean hasEnvelope = !waiting.envelope().equals(Envelope.NONE);
+                out.putByte(hasEnvelope ? WAITING_IN_ENVELOPE : WAITING);
                 out.putLong(waiting.timeMs());
                 out.putVarint(waiting.partition());
                 out.putVarint(waiting.offset());
                 ByteReader.putSized(out, waiting.value());
+                if (hasEnvelope) {
+                    ByteReader.putSized(out, Slice.of(waiting.envelope().toBytes()));
+                }
             }
         }
     }
@@ -56,9 +62,20 @@ final class ItemCodec {
             case VALUE -> new Item.Value(name(in, names), name(in, names), key, sized(in), sized(in));
             case TIMER -> new Item.Timer(name(in, names), key, in.getLong(), in.getLong());
             case WINDOW -> new Item.Window(name(in, names), key, in.getLong(), in.getLong(), sized(in));
-            case WAITING -> new Item.Waiting(key, in.getLong(), (int) in.getVarint(), in.getVarint(), sized(in));
+            case WAITING, WAITING_IN_ENVELOPE ->
+                new Item.Waiting(
+                        key,
+                        in.getLong(),
+                        (int) in.getVarint(),
+                        in.getVarint(),
+                        sized(in),
+                        kind == WAITING ? Envelope.NONE : envelope(sized(in)));
             default -> throw new SavepointException("An item of kind " + kind + " needs a newer Tidewater.");
         };
+    }
+
+    private static Envelope envelope(Slice bytes) {
+        return Envelope.read(bytes.array(), bytes.offset(), bytes.length());
     }
 
     private static String name(ByteReader in, List<String> names) {

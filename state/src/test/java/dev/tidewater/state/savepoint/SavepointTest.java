@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
@@ -79,7 +80,7 @@ class SavepointTest {
                 new Item.Value("op", "count", text("k"), text(""), text("v")),
                 new Item.Timer("op", text("k"), 258, -1),
                 new Item.Window("sums", text("k"), 1, 2, text("t")),
-                new Item.Waiting(text("k"), 3, 4, 300, new Slice())));
+                new Item.Waiting(text("k"), 3, 4, 300, new Slice(), Envelope.NONE)));
 
         assertThat(HexFormat.of().formatHex(Files.readAllBytes(place().resolve("state-0-0/a.0.items"))))
                 .isEqualTo("""

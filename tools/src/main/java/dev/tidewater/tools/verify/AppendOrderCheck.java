@@ -124,7 +124,7 @@ final class AppendOrderCheck implements AutoCloseable {
         while (unseen.isEmpty() ? originals.position() < to : unseen.element().offset() < from) {
             if (unseen.poll() == null) {
                 originals.poll(Patience.POLL).stream()
-                        .filter(record -> MergedStrays.isCopied(scope.layout().spec(), partition, record))
+                        .filter(record -> MergedStrays.isCopied(scope.layout(), partition, record))
                         .forEach(unseen::add);
                 patience.demand(originals.position(), partition);
             }

@@ -1,5 +1,6 @@
 package dev.tidewater.tools.verify;
 
+import dev.tidewater.api.Headers;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -7,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /// Compares one bin's records in one sink with the reference's.
 interface BinOutput {
     /// Takes in the reference's next record.
-    void expect(byte @Nullable [] key, byte @Nullable [] value, long timeMs);
+    void expect(byte @Nullable [] key, byte @Nullable [] value, Headers headers, long timeMs);
 
     /// Takes in the sink's next record.
     void find(Emission record, int generation);

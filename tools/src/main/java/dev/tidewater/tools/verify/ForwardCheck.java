@@ -2,6 +2,7 @@ package dev.tidewater.tools.verify;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.core.bridge.FerryFence;
 import dev.tidewater.core.bridge.TableStamps;
 import dev.tidewater.core.log.Partition;
@@ -88,7 +89,7 @@ final class ForwardCheck {
                 fault = finding(Kind.SURPLUS, origin, copy, "was copied here, but should not have been");
             } else if (origin > due.offset()) {
                 fault = finding(Kind.LOST, due.offset(), copy, "has no copy, although a later record has");
-            } else if (due.digest() == UNREAD ? copy.key() != null : digest(copy) != due.digest()) {
+            } else if (due.digest() == UNREAD ? copy.key() != null : !isTrueCopy(copy, due)) {
                 fault = finding(Kind.ALTERED, origin, copy, "differs from its copy");
             } else {
                 long givenMs = signed.timeMs() == 0 ? copy.timestamp() : signed.timeMs();
@@ -166,6 +167,12 @@ final class ForwardCheck {
                 ownMs,
                 new Partition(copy.topic(), copy.partition()) + ", offset " + copy.offset(),
                 "offset %d of %s has the time %d, but has counted at %d".formatted(offset, from, ownMs, countedMs));
+    }
+
+    private static boolean isTrueCopy(ConsumerRecord<byte[], byte[]> copy, Notes.Stray original) {
+        Envelope envelope = new StockRecord(copy).copiedEnvelope();
+        return digest(copy) == original.digest()
+                && (envelope.equals(Envelope.NONE) || envelope.hashCode() == original.envelopeHash());
     }
 
     static long digest(ConsumerRecord<byte[], byte[]> record) {

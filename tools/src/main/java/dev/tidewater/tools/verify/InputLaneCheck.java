@@ -203,7 +203,8 @@ final class InputLaneCheck {
                                                 origin.lane().stage(),
                                                 origin.lane().index()),
                                         origin.offset(),
-                                        Homes.bin(scope.layout().stage(lane.stage()), lane.index(), key))),
+                                        Homes.bin(scope.layout().stage(lane.stage()), lane.index(), key)),
+                        origin == null ? new StockRecord(record).envelope() : new StockRecord(record).copiedEnvelope()),
                 signalOf(record, control, origin));
         timeMs = reference.timeMs();
         if (timeMs >= scope.stoppedMs().get()) {
@@ -277,7 +278,10 @@ final class InputLaneCheck {
             notes.stray(
                     homeOf(record),
                     new Notes.Stray(
-                            record.offset(), ForwardCheck.digest(record), mayHaveStrays ? reference.stampMs() : 0));
+                            record.offset(),
+                            ForwardCheck.digest(record),
+                            new StockRecord(record).envelope().hashCode(),
+                            mayHaveStrays ? reference.stampMs() : 0));
         }
     }
 
@@ -291,6 +295,6 @@ final class InputLaneCheck {
         if (output.reason() != null) {
             lastReject = output;
         }
-        outputs.expect(output.topic(), output.timeMs(), output.key(), output.value());
+        outputs.expect(output);
     }
 }

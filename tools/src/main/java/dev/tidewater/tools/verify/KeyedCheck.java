@@ -1,5 +1,6 @@
 package dev.tidewater.tools.verify;
 
+import dev.tidewater.api.Headers;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.log.Partition;
@@ -53,7 +54,7 @@ public final class KeyedCheck {
                 Homes::lane,
                 output -> {
                     if (output.topic().equals(sink.topic())) {
-                        sequence(output.key()).expect(output.key(), output.value(), 0);
+                        sequence(output.key()).expect(output.key(), output.value(), Headers.NONE, 0);
                         expected++;
                     }
                 },
@@ -90,7 +91,7 @@ public final class KeyedCheck {
 
     private void find(ConsumerRecord<byte[], byte[]> record) {
         Sequence key = sequence(record.key());
-        key.find(new Emission(record.key(), record.value(), 0, key.foundCount(), record.offset()), 0);
+        key.find(new Emission(record.key(), record.value(), Headers.NONE, 0, key.foundCount(), record.offset()), 0);
         found++;
     }
 

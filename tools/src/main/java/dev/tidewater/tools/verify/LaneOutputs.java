@@ -2,10 +2,12 @@ package dev.tidewater.tools.verify;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.api.Headers;
 import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.testkit.Output;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,8 +38,16 @@ final class LaneOutputs implements AutoCloseable {
     }
 
     void expect(String topic, long timeMs, byte @Nullable [] key, byte @Nullable [] value) {
+        expect(topic, timeMs, key, value, Headers.NONE);
+    }
+
+    void expect(Output output) {
+        expect(output.topic(), output.timeMs(), output.key(), output.value(), output.headers());
+    }
+
+    private void expect(String topic, long timeMs, byte @Nullable [] key, byte @Nullable [] value, Headers headers) {
         if (timeMs < scope.stoppedMs().get()) {
-            requireNonNull(sinks.get(topic)).expect(Homes.bin(stage, lane.index(), key), key, value, timeMs);
+            requireNonNull(sinks.get(topic)).expect(Homes.bin(stage, lane.index(), key), key, value, headers, timeMs);
         }
     }
 

@@ -115,7 +115,7 @@ final class LaterStagesCheck {
                         Homes.lane(
                                 requireNonNull(output.key()),
                                 layout.stage(stage).lanes()));
-                requireNonNull(lanes.get(lane)).expect(output.topic(), output.timeMs(), output.key(), output.value());
+                requireNonNull(lanes.get(lane)).expect(output);
             }
         }
         lanes.values().forEach(LaneOutputs::keepUp);

@@ -1,10 +1,14 @@
 package dev.tidewater.tools.verify;
 
+import dev.tidewater.api.graph.PartitionKeys;
 import dev.tidewater.core.bridge.Copies;
+import dev.tidewater.core.bridge.PartitionKeyed;
+import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -41,20 +45,27 @@ final class MergedStrays implements Strays {
     }
 
     /// Whether a bridge copies the record to any lane.
-    static boolean isCopied(JobSpec spec, Partition partition, ConsumerRecord<byte[], byte[]> record) {
+    static boolean isCopied(Layout layout, Partition partition, ConsumerRecord<byte[], byte[]> record) {
         return !Marks.isControl(record)
-                && !Copies.wasRejected(spec, partition, new StockRecord(record))
-                && !Copies.wasCopied(spec, partition, new StockRecord(record));
+                && !Copies.wasRejected(layout.spec(), partition, new StockRecord(record))
+                && !Copies.wasCopied(layout.spec(), partition, keyed(layout, record));
+    }
+
+    /// With the key that the bridge goes by.
+    private static LogRecord keyed(Layout layout, ConsumerRecord<byte[], byte[]> record) {
+        return PartitionKeys.areGiven(layout.graph(), record.topic())
+                ? PartitionKeyed.of(new StockRecord(record), record.partition())
+                : new StockRecord(record);
     }
 
     private void onRecord(ConsumerRecord<byte[], byte[]> record) {
-        Slice key = Slice.of(record.key());
+        Slice key = keyed(scope.layout(), record).key();
         Slice value = Slice.of(record.value());
         JobSpec spec = scope.layout().spec();
         highestMs =
                 record.timestampType() == TimestampType.LOG_APPEND_TIME ? Math.max(highestMs, record.timestamp()) : 0;
         if (record.offset() < end()
-                && isCopied(spec, partition, record)
+                && isCopied(scope.layout(), partition, record)
                 && Copies.shape(
                                 key,
                                 value,
@@ -62,7 +73,12 @@ final class MergedStrays implements Strays {
                                 Copies.mostBytes(spec, partition, record.offset()))
                         == home.index()) {
             long digest = Unread.is(record) ? ForwardCheck.UNREAD : ForwardCheck.digest(key, value);
-            next.add(new Notes.Stray(record.offset(), digest, record.timestamp(), highestMs));
+            next.add(new Notes.Stray(
+                    record.offset(),
+                    digest,
+                    new StockRecord(record).envelope().hashCode(),
+                    record.timestamp(),
+                    highestMs));
         }
     }
 

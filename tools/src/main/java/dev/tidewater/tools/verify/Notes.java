@@ -25,13 +25,13 @@ final class Notes {
     ///
     /// @param timeMs its own time, or 0 if it is a bridge's
     /// @param highestMs a bridged partition's highest stamp so far, or 0 if producers stamp it
-    record Stray(long offset, long digest, long timeMs, long highestMs) {
-        Stray(long offset, long digest, long timeMs) {
-            this(offset, digest, timeMs, 0);
+    record Stray(long offset, long digest, int envelopeHash, long timeMs, long highestMs) {
+        Stray(long offset, long digest, int envelopeHash, long timeMs) {
+            this(offset, digest, envelopeHash, timeMs, 0);
         }
 
         Stray(long offset, long digest) {
-            this(offset, digest, 0);
+            this(offset, digest, 0, 0);
         }
     }
 
@@ -93,7 +93,7 @@ final class Notes {
     In<Stray> strays(Spool spool, LaneId from, int homeLane) {
         return new In<>(spool.read(stream(from, exchangeStreams)), homeLane, note -> {
             ByteBuffer body = ByteBuffer.wrap(note).position(BODY);
-            return new Stray(body.getLong(), body.getLong(), body.getLong());
+            return new Stray(body.getLong(), body.getLong(), body.getInt(), body.getLong());
         });
     }
 
@@ -119,9 +119,10 @@ final class Notes {
 
         void stray(int homeLane, Stray stray) {
             slots.getLast()
-                    .accept(note(RECORD, homeLane, 24)
+                    .accept(note(RECORD, homeLane, 28)
                             .putLong(stray.offset())
                             .putLong(stray.digest())
+                            .putInt(stray.envelopeHash())
                             .putLong(stray.timeMs())
                             .array());
         }

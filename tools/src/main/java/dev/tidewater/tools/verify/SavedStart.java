@@ -107,10 +107,11 @@ final class SavedStart {
 
     private static Input inputOf(Item.Waiting waiting) {
         return Input.event(
-                waiting.offset(),
-                waiting.timeMs(),
-                waiting.key().toArray(),
-                waiting.value().isNull() ? null : waiting.value().toArray());
+                        waiting.offset(),
+                        waiting.timeMs(),
+                        waiting.key().toArray(),
+                        waiting.value().isNull() ? null : waiting.value().toArray())
+                .in(waiting.envelope());
     }
 
     private List<Share> sharesOf(LaneId lane) {

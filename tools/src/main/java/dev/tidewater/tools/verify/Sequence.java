@@ -1,5 +1,6 @@
 package dev.tidewater.tools.verify;
 
+import dev.tidewater.api.Headers;
 import dev.tidewater.tools.verify.Finding.Kind;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -20,8 +21,8 @@ final class Sequence implements BinOutput {
     private boolean diverged;
 
     @Override
-    public void expect(byte @Nullable [] key, byte @Nullable [] value, long timeMs) {
-        add(due, new Emission(key, value, timeMs, expected++, -1));
+    public void expect(byte @Nullable [] key, byte @Nullable [] value, Headers headers, long timeMs) {
+        add(due, new Emission(key, value, headers, timeMs, expected++, -1));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.tidewater.tools.verify;
 
+import dev.tidewater.api.Headers;
+import dev.tidewater.api.graph.Outgoing;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.Mark;
 import dev.tidewater.core.log.Partition;
@@ -29,6 +31,7 @@ final class SinkCheck implements AutoCloseable {
     private final Logs.Cursor cursor;
     private final Duration patience;
     private final BinOutput[] bins;
+    private final boolean isCompacted;
 
     /// See [SavedStart].
     private final long firstMs;
@@ -38,6 +41,11 @@ final class SinkCheck implements AutoCloseable {
     private @Nullable Finding stranger;
     private long expected;
     private long found;
+    private long nextOffset;
+
+    /// In a compacted sink, how many of the offsets before the next have no record.
+    private long vacancies;
+
     private boolean gaveUp;
 
     SinkCheck(Scope scope, LaneId lane, Partition partition, TenureCheck.Writes writes) {
@@ -55,7 +63,16 @@ final class SinkCheck implements AutoCloseable {
                 .map(saved -> saved.sentBefore(lane, stage.sinks(lane.index()).indexOf(partition)))
                 .orElseGet(() -> new long[bins.length]);
         Rollbacks rollbacks = scope.rollbacksOf(lane);
-        Arrays.setAll(bins, _ -> rollbacks.isEmpty() ? new Sequence() : new StandingOutput(partition, rollbacks));
+        isCompacted = layout.graph().wiring().compacts(partition.topic());
+        nextOffset = layout.spec().startOffset(partition);
+        Arrays.setAll(bins, _ -> newBin(rollbacks));
+    }
+
+    private BinOutput newBin(Rollbacks rollbacks) {
+        if (isCompacted) {
+            return new CompactedOutput(partition, rollbacks, () -> vacancies);
+        }
+        return rollbacks.isEmpty() ? new Sequence() : new StandingOutput(partition, rollbacks);
     }
 
     Partition partition() {
@@ -66,9 +83,9 @@ final class SinkCheck implements AutoCloseable {
         return cursor.position();
     }
 
-    void expect(int bin, byte @Nullable [] key, byte @Nullable [] value, long timeMs) {
+    void expect(int bin, byte @Nullable [] key, byte @Nullable [] value, Headers headers, long timeMs) {
         if (!gaveUp && timeMs >= firstMs) {
-            bins[bin].expect(key, value, timeMs);
+            bins[bin].expect(key, value, headers, timeMs);
             expected++;
         }
     }
@@ -76,8 +93,8 @@ final class SinkCheck implements AutoCloseable {
     /// Reads until the sink is level with the reference or, if it is not far behind, has nothing at hand.
     void keepUp() {
         Patience wait = new Patience(patience);
-        while (found < expected && !gaveUp) {
-            boolean farBehind = expected - found > MAX_LEAD;
+        while (found + vacancies < expected && !gaveUp) {
+            boolean farBehind = expected - found - vacancies > MAX_LEAD;
             if (!read(farBehind ? Patience.POLL : Duration.ZERO) && !farBehind) {
                 return;
             }
@@ -129,10 +146,18 @@ final class SinkCheck implements AutoCloseable {
     private boolean read(Duration timeout) {
         List<ConsumerRecord<byte[], byte[]>> records = cursor.poll(timeout);
         records.forEach(this::onRecord);
+        passTo(cursor.position());
         return !records.isEmpty();
     }
 
+    private void passTo(long offset) {
+        vacancies += isCompacted ? offset - nextOffset : 0;
+        nextOffset = offset;
+    }
+
     private void onRecord(ConsumerRecord<byte[], byte[]> record) {
+        passTo(record.offset());
+        nextOffset++;
         OutputPosition position = positionOf(record);
         if (position != null && position.stage() != stage.index() && sharesSink(position.stage())) {
             return;
@@ -145,6 +170,9 @@ final class SinkCheck implements AutoCloseable {
                         new Emission(
                                 record.key(),
                                 record.value(),
+                                record.headers().toArray().length == 1
+                                        ? Headers.NONE
+                                        : Outgoing.jobsOwn(new StockRecord(record).headers()),
                                 position.timeMs(),
                                 position.ordinal() - sentBefore[bin],
                                 record.offset()),

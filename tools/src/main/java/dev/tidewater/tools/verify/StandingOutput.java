@@ -1,5 +1,6 @@
 package dev.tidewater.tools.verify;
 
+import dev.tidewater.api.Headers;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.tools.verify.Finding.Kind;
 import java.util.Map;
@@ -51,11 +52,11 @@ final class StandingOutput implements BinOutput {
     }
 
     @Override
-    public void expect(byte @Nullable [] key, byte @Nullable [] value, long timeMs) {
+    public void expect(byte @Nullable [] key, byte @Nullable [] value, Headers headers, long timeMs) {
         long ordinal = expected++;
         if (fault == null) {
             Slot slot = open.computeIfAbsent(ordinal, _ -> new Slot());
-            slot.due = new Emission(key, value, timeMs, ordinal, -1);
+            slot.due = new Emission(key, value, headers, timeMs, ordinal, -1);
             compare(ordinal, slot);
         }
     }

@@ -2,6 +2,7 @@ package dev.tidewater.tools.verify;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tidewater.api.Headers;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -34,5 +35,15 @@ record StockRecord(ConsumerRecord<byte[], byte[]> record) implements LogRecord {
     public @Nullable Slice header(byte[] name) {
         Header header = record.headers().lastHeader(new String(name, UTF_8));
         return header == null ? null : Slice.of(header.value());
+    }
+
+    @Override
+    public Headers headers() {
+        if (!record.headers().iterator().hasNext()) {
+            return Headers.NONE;
+        }
+        Headers.Builder all = new Headers.Builder();
+        record.headers().forEach(header -> all.add(header.key(), header.value()));
+        return all.build();
     }
 }

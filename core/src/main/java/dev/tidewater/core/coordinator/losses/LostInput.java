@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.losses;
 
+import dev.tidewater.api.graph.PartitionKeys;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Partition;
@@ -150,7 +151,8 @@ record LostInput(
             }
             original = remains.first(bridged, copy.originOffset(), new FirstRecord.Original());
             if (original.offset() == copy.originOffset()) {
-                return copy.mayBeCopyOf(original) ? Math.min(copy.offset(), unknownFrom) : NO_EARLY_COPY;
+                boolean isKeyless = PartitionKeys.areGiven(damage.layout().graph(), bridged.topic());
+                return copy.mayBeCopyOf(original, isKeyless) ? Math.min(copy.offset(), unknownFrom) : NO_EARLY_COPY;
             }
             from = copy.offset() + 1; // Compaction or a transaction has left nothing to compare it with.
         }

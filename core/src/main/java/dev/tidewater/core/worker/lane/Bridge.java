@@ -1,6 +1,7 @@
 package dev.tidewater.core.worker.lane;
 
 import dev.tidewater.api.graph.Bridging;
+import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.bridge.Ferry;
 import dev.tidewater.core.bridge.FerryFence;
@@ -30,6 +31,9 @@ import org.slf4j.LoggerFactory;
 /// Runs the [Ferry] of a bridge's lane while this writer owns the lane's bin, and keeps its progress in the ledger.
 final class Bridge implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Bridge.class);
+
+    /// A lane that hears of an upgrade late runs the version before for longer, and may still need its envelopes.
+    private static final long LATE_NEWS_MS = 600_000;
 
     /// Progress that becomes true once the barrier has passed.
     private record Saving(Progress progress, AckBarrier sent) {}
@@ -111,7 +115,7 @@ final class Bridge implements AutoCloseable {
         }
         ferry.onOwnClock(context.clock().wallMs());
         int taken = 0;
-        Bridging declared = declared();
+        Bridging declared = settlesEnvelopes(ferry) ? declared() : null;
         if (!Objects.equals(declared, lastDeclared)) {
             lastDeclared = declared;
             gap = null;
@@ -136,6 +140,31 @@ final class Bridge implements AutoCloseable {
     /// Takes in the job's later versions, which may declare something else.
     void setUpgrades(List<JobVersion> all) {
         upgrades = all;
+    }
+
+    /// Tells the ferry whether any version from the lanes' time on reads envelopes. Returns false while one that has
+    /// begun by the clock is being loaded.
+    private boolean settlesEnvelopes(Ferry running) {
+        boolean areRead = false;
+        for (JobVersion version : upgrades.reversed()) {
+            Graph found = context.versions().find(version);
+            if (found == null && version.fromMs() <= context.presentMs()) {
+                return false;
+            }
+            areRead |= found != null && readsEnvelopes(found);
+            if (version.fromMs() <= ledger.bridged().timeMs() - LATE_NEWS_MS) {
+                running.copyEnvelopes(areRead);
+                return true;
+            }
+        }
+        running.copyEnvelopes(areRead || readsEnvelopes(context.layout().graph()));
+        return true;
+    }
+
+    private boolean readsEnvelopes(Graph version) {
+        String topic = context.layout().stage(lane.stage()).topic();
+        return Envelope.isRead(
+                version, Bridging.sourceOf(version.nodes(), topic).id());
     }
 
     /// What the version that has begun by the clock declares, or null while that is being loaded.

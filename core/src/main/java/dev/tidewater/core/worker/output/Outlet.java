@@ -119,7 +119,11 @@ public final class Outlet {
         close();
         rollbackNumber = rollback.number();
         for (int sink = 0; sink < rollback.doubted().size(); sink++) {
-            if (rollback.doubted().get(sink).count() > 0) {
+            // A compacted sink gets all of it again, since a key's newest record has to be its last.
+            if (rollback.doubted().get(sink).count() > 0
+                    && !layout.graph()
+                            .wiring()
+                            .compacts(stage.sinks(lane.index()).get(sink).topic())) {
                 inDoubt.put(sink, new OutputInDoubt(log, stage, lane.index(), sink, rollback, this::sendNow));
             }
         }
@@ -173,7 +177,7 @@ public final class Outlet {
         switch (channels[channel]) {
             case Channel.Sink _ -> {
                 setPosition(bin, generation, output);
-                Header[] headers = output.note.isNull() ? positionHeader : headersOfReject(output);
+                Header[] headers = output.note.isNull() ? positionHeader : notedHeaders(output);
                 appenders[channel][0].append(output.key, output.value, headers);
                 probes[channel].onAppended(output.timeMs);
             }
@@ -187,7 +191,11 @@ public final class Outlet {
                 home.append(
                         output.key,
                         output.value,
-                        RollbackHeader.with(rollbackNumber, new Header(Origin.HEADER, output.note)));
+                        RollbackHeader.with(
+                                rollbackNumber,
+                                output.hasHeaders()
+                                        ? Header.unpack(output.note)
+                                        : new Header[] {new Header(Origin.HEADER, output.note)}));
             }
         }
     }
@@ -202,7 +210,10 @@ public final class Outlet {
         return laneIn(((Channel.Exchange) channels[channel]).stage(), key);
     }
 
-    private Header[] headersOfReject(Output output) {
+    private Header[] notedHeaders(Output output) {
+        if (output.hasHeaders()) {
+            return Header.unpack(output.note, positionHeader);
+        }
         Header reason = new Header(OutputPosition.REASON_HEADER, output.note);
         return new Header[] {reason, positionHeader[0]};
     }

@@ -1,6 +1,8 @@
 package dev.tidewater.core.worker.output;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.graph.Outgoing;
 import dev.tidewater.core.bin.Output;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogReader;
@@ -33,7 +35,7 @@ final class SinkPrints implements AutoCloseable {
 
     /// How the last record with an output's ordinal compares with it.
     enum Match {
-        /// It has the same key, value and time.
+        /// It has the same key, value, headers and time.
         EQUAL,
         OTHER,
         NONE,
@@ -101,7 +103,10 @@ final class SinkPrints implements AutoCloseable {
             }
             OptionalLong last = chunk.last(bin, output.ordinal);
             if (last.isPresent()) {
-                return last.getAsLong() == print(output.key, output.value, output.timeMs) ? Match.EQUAL : Match.OTHER;
+                byte[] headers = output.hasHeaders() ? output.note.toArray() : new byte[0];
+                return last.getAsLong() == print(output.key, output.value, headers, output.timeMs)
+                        ? Match.EQUAL
+                        : Match.OTHER;
             }
         }
         return Match.NONE;
@@ -152,7 +157,8 @@ final class SinkPrints implements AutoCloseable {
             finishChunk();
             readingChunk = chunk;
         }
-        reading.add(at.bin(), at.ordinal(), print(record.key(), record.value(), at.timeMs()));
+        byte[] headers = Codecs.encode(Codecs.headers(), Outgoing.jobsOwn(record.headers()));
+        reading.add(at.bin(), at.ordinal(), print(record.key(), record.value(), headers, at.timeMs()));
     }
 
     /// The first reading keeps the earliest chunks, with which a replay begins.
@@ -170,11 +176,12 @@ final class SinkPrints implements AutoCloseable {
     }
 
     /// Two unrelated hashes of 32 bits. The header's digest would not do, since it covers the bin's earlier output too.
-    private long print(Slice key, Slice value, long timeMs) {
+    private long print(Slice key, Slice value, byte[] headers, long timeMs) {
         content.truncate(0);
         content.putLong(timeMs);
         ByteReader.putSized(content, key);
         ByteReader.putSized(content, value);
+        content.putBytes(headers);
         checksum.reset();
         checksum.update(content.array(), 0, content.length());
         return (long) KeyHash.of(content.array(), 0, content.length()) << Integer.SIZE | checksum.getValue();

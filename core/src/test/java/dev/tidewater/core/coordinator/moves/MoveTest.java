@@ -211,13 +211,13 @@ class MoveTest {
     private static MemoryLog.Stored withoutCertainty(MemoryLog.Stored record) {
         String json = new String(requireNonNull(record.value()).toArray(), UTF_8);
         Slice value = Slice.of(json.replace(",\"certain\":true", "").getBytes(UTF_8));
-        return new MemoryLog.Stored(record.offset(), record.timestampMs(), record.key(), value, record.headers());
+        return new MemoryLog.Stored(record.offset(), record.timestampMs(), record.key(), value, record.named());
     }
 
     private static MemoryLog.Stored withoutCause(MemoryLog.Stored record) {
         if (LedgerCodec.decode(record, LedgerRecord.class) instanceof Assign assign) {
             Slice value = Slice.of(Json.write(new Assign(assign.term(), assign.bins(), assign.tenure(), null)));
-            return new MemoryLog.Stored(record.offset(), record.timestampMs(), record.key(), value, record.headers());
+            return new MemoryLog.Stored(record.offset(), record.timestampMs(), record.key(), value, record.named());
         }
         return record;
     }
