@@ -27,6 +27,8 @@ An exchange still gets a version from the leader once its senders have begun it,
 The test of an exchange that alone loses four upgrades found a second fault, in which its bins stopped. A sender's replay passed all four between two reports,
 and a cursor forgot each version as soon as the next had begun. The leader then gave the exchange all four at the time of the last. A cursor now keeps a version until every exchange has it.
 Keeping all versions for ever would be simpler, but each costs about 100 bytes in every checkpoint's record.
+A sender whose state is kept does not replay, so it cannot tell the times of versions that it has forgotten. The exchange's rollback announces those.
+Only `LostVersionsTest` covers that. It needs an exchange that heard of several versions and published no checkpoint, which no scene has brought about.
 
 ## The other amendments
 

@@ -3,6 +3,7 @@ package dev.tidewater.core.coordinator.losses;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.model.Stage;
 import java.util.Collection;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -28,12 +29,19 @@ final class LostVersions {
 
     /// The versions that some of a lane's bins lack as they start again.
     ///
-    /// @param followsSenders whether it is an exchange, which gets from the leader those that all its bins lack
-    List<JobVersion> lackedBy(Footing start, Footing present, boolean followsSenders) {
+    /// An exchange gets from the leader those that all its bins lack, unless a sender has forgotten their times.
+    ///
+    /// @param senders where the lanes that send to it start
+    List<JobVersion> lackedBy(Footing start, Footing present, List<Footing> senders) {
         IntSummaryStatistics known =
                 start.checkpoints().mapToInt(LostVersions::newestIn).summaryStatistics();
+        int firstFromLeader = senders.stream()
+                .flatMap(sender ->
+                        sender.of(Stage.HOUSEKEEPING_BIN).versions().stream().limit(1))
+                .mapToInt(JobVersion::number)
+                .reduce(known.getMax() + 1, Math::max);
         return ordered.tailMap(known.getMin(), false).values().stream()
-                .filter(version -> !followsSenders || version.number() <= known.getMax())
+                .filter(version -> senders.isEmpty() || version.number() < firstFromLeader)
                 .filter(version -> start.checkpoints().noneMatch(each -> skips(each, version.number())))
                 .map(version -> timed(version, start, present))
                 .toList();

@@ -153,7 +153,14 @@ final class Resumption {
         if (stage.kind() == Stage.Kind.BRIDGE || !(damage.hasGoneBack(input) || damage.followsUnknown())) {
             return null;
         }
-        List<JobVersion> lacked = versions.lackedBy(start, present, stage.kind() == Stage.Kind.EXCHANGE);
+        List<Footing> senders = presents.entrySet().stream()
+                .filter(each -> damage.layout()
+                        .stage(each.getKey().stage())
+                        .channels()
+                        .contains(new Channel.Exchange(lane.stage())))
+                .map(each -> basis.footing(each.getKey(), each.getValue().before(number)))
+                .toList();
+        List<JobVersion> lacked = versions.lackedBy(start, present, senders);
         return lacked.isEmpty() ? null : new Rollback.Announcement(basis.intactTo(input), lacked);
     }
 

@@ -26,7 +26,7 @@ class LostVersionsTest {
 
     @Test
     void aLaneThatHadHeardLateKeepsItsOwnTime() {
-        assertThat(versions.lackedBy(POINT, footing(at(4_000, LATE_THIRD)), false))
+        assertThat(versions.lackedBy(POINT, footing(at(4_000, LATE_THIRD)), List.of()))
                 .containsExactly(SECOND, LATE_THIRD);
     }
 
@@ -34,21 +34,21 @@ class LostVersionsTest {
     void butNotOneThatALeapGaveIt() {
         Footing leapt = footing(at(99_000, new JobVersion(3, "c", 99_001)));
 
-        assertThat(versions.lackedBy(POINT, leapt, false)).containsExactly(SECOND, THIRD);
+        assertThat(versions.lackedBy(POINT, leapt, List.of())).containsExactly(SECOND, THIRD);
     }
 
     @Test
     void noVersionBeginsInACheckpointsPast() {
         Footing kept = footing(at(1_000), at(2_500));
 
-        assertThat(versions.lackedBy(kept, kept, false)).containsExactly(new JobVersion(2, "b", 2_501), THIRD);
+        assertThat(versions.lackedBy(kept, kept, List.of())).containsExactly(new JobVersion(2, "b", 2_501), THIRD);
     }
 
     @Test
     void allBinsSkipTheVersionThatSomeDo() {
         Footing kept = footing(at(1_000), at(3_400, LATE_THIRD));
 
-        assertThat(versions.lackedBy(kept, kept, false)).containsExactly(LATE_THIRD);
+        assertThat(versions.lackedBy(kept, kept, List.of())).containsExactly(LATE_THIRD);
     }
 
     @Test
@@ -56,21 +56,27 @@ class LostVersionsTest {
         JobVersion sooner = new JobVersion(3, "c", 1_500);
         Footing kept = footing(at(1_000, SECOND), at(1_000, sooner));
 
-        assertThat(versions.lackedBy(kept, kept, false)).containsExactly(sooner);
+        assertThat(versions.lackedBy(kept, kept, List.of())).containsExactly(sooner);
     }
 
     @Test
     void anExchangeGetsOnlyWhatSomeOfItsBinsHave() {
         Footing kept = footing(at(1_000), at(2_500, SECOND));
 
-        assertThat(versions.lackedBy(kept, kept, true)).containsExactly(SECOND);
+        assertThat(versions.lackedBy(kept, kept, List.of(POINT))).containsExactly(SECOND);
+    }
+
+    @Test
+    void andWhatASenderHasForgotten() {
+        assertThat(versions.lackedBy(POINT, POINT, List.of(POINT, footing(at(4_000, THIRD)))))
+                .containsExactly(SECOND);
     }
 
     @Test
     void aVersionThatNoListHasIsTakenFromTheLaneThatBeganItFirst() {
         List<Footing> others = List.of(footing(at(4_000, LATE_THIRD)), footing(at(4_000, THIRD)));
 
-        assertThat(new LostVersions(Stream.of(SECOND), others, 9_000).lackedBy(POINT, POINT, false))
+        assertThat(new LostVersions(Stream.of(SECOND), others, 9_000).lackedBy(POINT, POINT, List.of()))
                 .containsExactly(SECOND, THIRD);
     }
 
