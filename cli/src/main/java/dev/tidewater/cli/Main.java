@@ -1,6 +1,7 @@
 package dev.tidewater.cli;
 
 import dev.tidewater.core.log.LogGapException;
+import dev.tidewater.kafka.Causes;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.tools.bench.BenchCommand;
 import dev.tidewater.tools.chaos.ChaosCommand;
@@ -119,7 +120,9 @@ public final class Main {
             case IOException _, UncheckedIOException _ ->
                 command.getErr().println(error + ". Check the path and its permissions.");
             case KafkaException _ ->
-                command.getErr().println("Kafka failed: " + error + ". Check its address and settings.");
+                command.getErr()
+                        .println("Kafka failed: " + Causes.of(error).replaceFirst("\\.$", "")
+                                + ". Check its address and settings.");
             default -> error.printStackTrace(command.getErr());
         }
         return CommandLine.ExitCode.SOFTWARE;

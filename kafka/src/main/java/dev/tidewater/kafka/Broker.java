@@ -7,6 +7,7 @@ final class Broker {
     final String host;
     final int port;
     final Addresses addresses;
+    final Dialer dialer;
     final Pool produce;
     /// For the appenders that are kept apart.
     final Pool express;
@@ -27,6 +28,7 @@ final class Broker {
         this.host = host;
         this.port = port;
         this.addresses = network.addresses(host, port);
+        this.dialer = new Dialer(network.settings, network.time);
         this.produce = new Pool(network, this, produceConnections);
         this.express = new Pool(network, this, produceConnections);
         this.fetch = new Pool(network, this, Integer.MAX_VALUE);

@@ -1,15 +1,19 @@
 package dev.tidewater.kafka;
 
 import static dev.tidewater.kafka.LoopTime.MS;
-import static dev.tidewater.kafka.LoopTime.SECOND;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletionException;
+import org.apache.kafka.common.errors.InconsistentClusterIdException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.network.Send;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -24,14 +28,18 @@ final class Connection {
     /// An answer this late sends the client to ask who leads.
     private static final long OVERDUE_NS = 300 * MS;
 
-    private static final long UNUSED_NS = 60 * SECOND;
-
     final String id;
     private final Network network;
     private final Pool pool;
     private final LoopTime time;
-    private final Addresses.Choice choice;
+    private final Dialer dialer;
+    /// Null until the dialer has given it its turn.
+    private Addresses.@Nullable Choice choice;
+
+    private long turnNs;
+    private long setUpDueNs;
     private boolean hasDialled;
+    private boolean isEstablished;
     private @Nullable ApiVersionsResponseData versions;
     private @Nullable Call<?> call;
     /// Of the request that awaits its answer.
@@ -51,7 +59,7 @@ final class Connection {
         this.pool = pool;
         this.time = network.time;
         this.sinceNs = time.nowNs();
-        this.choice = pool.broker.addresses.choose();
+        this.dialer = pool.broker.dialer;
     }
 
     boolean isFree() {
@@ -60,7 +68,7 @@ final class Connection {
 
     /// Whether the broker has answered on this socket, and so counts its idle time.
     boolean isEstablished() {
-        return versions != null;
+        return isEstablished;
     }
 
     long establishedNs() {
@@ -80,42 +88,67 @@ final class Connection {
         call = newCall;
         sinceNs = time.nowNs();
         time.wakeAt(sinceNs + newCall.waitNs() + OVERDUE_NS);
-        if (versions != null) {
-            send(newCall, versions);
+        if (isEstablished) {
+            send(newCall);
         }
     }
 
     /// Moves the handshake on, and gives up on a silent broker. Returns whether an answer is overdue.
     boolean check() {
-        if (call == null && versions != null) {
-            if (time.reached(sinceNs + UNUSED_NS)) {
+        if (!isEstablished) {
+            open();
+        } else if (call == null) {
+            if (time.reached(sinceNs + network.settings.idleNs)) {
                 close();
             }
             return false;
-        }
-        if (!hasDialled && choice.address().isDone()) {
-            dial();
-        }
-        if (versions == null && header == null && network.isReady(this)) {
-            write(Api.VERSIONS, Api.VERSIONS.newest(), new ApiVersionsRequestData());
+        } else if (header == null) {
+            answer(call, call.api().unsupported(call.request()), 0);
+            time.wakeAt(time.nowNs());
+            return false;
         }
         long dueNs = sinceNs + (call == null ? 0 : call.waitNs());
         if (closed || !time.reached(dueNs + OVERDUE_NS)) {
             return false;
         }
         if (pool.broker.lostLeadershipSince(sinceNs)) {
-            fail("it is silent and no longer leads");
+            giveUp("it is silent and no longer leads");
         } else if (time.reached(dueNs + pool.timeoutNs())) {
-            pool.onTimeout();
-            fail("no answer in time");
+            if (isEstablished) {
+                pool.onTimeout();
+            }
+            giveUp(isEstablished ? "no answer in time" : "it has yet to take a new connection");
         }
         return true;
     }
 
-    private void dial() {
+    private void open() {
+        if (choice == null) {
+            if (dialer.isBackingOff()) {
+                fail(requireNonNull(dialer.failure()));
+            }
+            if (closed || !dialer.isTurnOf(this)) {
+                return;
+            }
+            choice = pool.broker.addresses.choose();
+            turnNs = time.nowNs();
+            setUpDueNs = turnNs + dialer.setUpTimeoutNs();
+        }
+        dialer.onWaiting(time.nowNs() - turnNs);
+        if (time.reached(setUpDueNs)) {
+            dialer.onTimeout();
+            fail("it has not taken a new connection within socket.connection.setup.timeout.ms");
+        } else if (!hasDialled && choice.address().isDone()) {
+            dial(choice);
+        } else if (header == null && network.isReady(this)) {
+            write(Api.VERSIONS, Api.VERSIONS.newest(), new ApiVersionsRequestData());
+        }
+    }
+
+    private void dial(Addresses.Choice chosen) {
         hasDialled = true;
         try {
-            network.dial(this, choice.address().join());
+            network.dial(this, chosen.address().join());
         } catch (CompletionException e) {
             fail(String.valueOf(requireNonNull(e.getCause()).getMessage()));
         } catch (IOException e) {
@@ -132,20 +165,50 @@ final class Connection {
             return;
         }
         header = null;
-        if (versions == null) {
-            versions = (ApiVersionsResponseData) response.data();
-            establishedNs = time.exactNs();
-            if (call != null) {
-                send(call, versions);
-            }
+        if (isEstablished) {
+            answer(requireNonNull(call), response.data(), response.throttleTimeMs() * MS);
             return;
         }
-        Call<?> answered = requireNonNull(call);
+        try {
+            greet(response.data());
+        } catch (UnsupportedVersionException e) {
+            network.onRefusal(this, e);
+        } catch (InconsistentClusterIdException e) {
+            fail(String.valueOf(e.getMessage()));
+        }
+    }
+
+    private void greet(ApiMessage answer) {
+        if (answer instanceof ApiVersionsResponseData offered) {
+            Handshake.checkVersions(offered);
+            versions = offered;
+            write(Api.METADATA, Api.METADATA.versionAmong(offered), new MetadataRequestData().setTopics(List.of()));
+            return;
+        }
+        network.onGreeted(((MetadataResponseData) answer).clusterId());
+        isEstablished = true;
+        establishedNs = time.exactNs();
+        dialer.onEstablished(this, time.nowNs() - turnNs);
+        if (call != null) {
+            start(call);
+        }
+    }
+
+    private void answer(Call<?> answered, ApiMessage answer, long throttleNs) {
         call = null;
-        long throttleNs = response.throttleTimeMs() * MS;
         sinceNs = time.nowNs() + throttleNs;
         pool.onAnswer(answered.bytes(), throttleNs);
-        answered.answer(response.data());
+        answered.answer(answer);
+    }
+
+    /// A connection that waits for its turn, here or at the broker, keeps its place and loses only its call. A broker
+    /// that limits new connections would count an abandoned one too.
+    private void giveUp(String reason) {
+        if (isEstablished || (hasDialled && !network.isConnected(this))) {
+            fail(reason);
+        } else {
+            loseCall(reason);
+        }
     }
 
     void fail(String reason) {
@@ -153,32 +216,41 @@ final class Connection {
             return;
         }
         close();
-        if (versions == null) {
+        if (!isEstablished && choice != null) {
             pool.broker.addresses.onUnreachable(choice);
+            dialer.onFailure(reason);
         }
         // Brokers close idle connections as a matter of course.
-        if (call != null || versions == null) {
-            network.onTrouble(pool.broker, reason);
-            pool.onFailure();
+        if (call != null || !isEstablished) {
+            loseCall(reason);
         }
-        if (call != null) {
-            call.onLost().run();
+    }
+
+    private void loseCall(String reason) {
+        Call<?> lost = call;
+        call = null;
+        sinceNs = time.exactNs();
+        network.onTrouble(pool.broker, reason);
+        pool.onFailure();
+        if (lost != null) {
+            lost.onLost().run();
         }
     }
 
     private void close() {
         closed = true;
+        dialer.leave(this);
         pool.remove(this);
         network.close(this);
     }
 
-    private void send(Call<?> next, ApiVersionsResponseData offered) {
-        Api<?> api = next.api();
-        ApiVersionsResponseData.ApiVersion range = offered.apiKeys().find(api.key().id);
-        if (range == null || range.maxVersion() < api.oldest() || range.minVersion() > api.newest()) {
-            fail("it supports none of versions %d to %d of %s".formatted(api.oldest(), api.newest(), api.key()));
+    /// A call that the broker does not offer is left for [#check], since no caller expects its answer at once.
+    private void send(Call<?> next) {
+        int version = next.api().versionAmong(requireNonNull(versions));
+        if (version < 0) {
+            time.wakeAt(time.nowNs());
         } else {
-            write(api, Math.min(api.newest(), range.maxVersion()), next.request());
+            write(next.api(), version, next.request());
         }
     }
 

@@ -92,7 +92,11 @@ final class DirectMarkers {
                 routes.refreshSoon();
                 fence.onUncertain();
             } else {
-                onRefused.accept(fence, Api.describe(error));
+                onRefused.accept(
+                        fence,
+                        error == Errors.UNSUPPORTED_VERSION
+                                ? "the broker does not offer " + Api.MARKERS
+                                : Api.describe(error));
             }
         }
     }

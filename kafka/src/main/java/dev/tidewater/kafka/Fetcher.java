@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -141,6 +142,7 @@ final class Fetcher {
                     && reader.isolation == first.isolation
                     && reader.isProbe == first.isProbe
                     && reader.hasCaughtUp() == first.hasCaughtUp()
+                    && reader.remoteWaitNs() == first.remoteWaitNs()
                     && !covers(group, reader.route)) {
                 group.add(reader);
             }
@@ -170,7 +172,7 @@ final class Fetcher {
             return;
         }
         long nowNs = time.nowNs();
-        long waitNs = first.hasCaughtUp() ? LONGEST_WAIT_NS - nowNs % LONGEST_WAIT_NS : 0;
+        long waitNs = first.hasCaughtUp() ? LONGEST_WAIT_NS - nowNs % LONGEST_WAIT_NS : first.remoteWaitNs();
         IsolationLevel level = first.isolation == Isolation.COMMITTED
                 ? IsolationLevel.READ_COMMITTED
                 : IsolationLevel.READ_UNCOMMITTED;
@@ -246,6 +248,10 @@ final class Fetcher {
 
     RangeCheck checkRange(Route route, long offset, Landmark seen, int leaderEpoch) {
         return new RangeCheck(route, offset, seen, leaderEpoch, routes, offsets, time.nowNs());
+    }
+
+    CompletableFuture<Long> localStart(Route route) {
+        return offsets.localStart(route);
     }
 
     void onRetry(Route route, Errors error) {

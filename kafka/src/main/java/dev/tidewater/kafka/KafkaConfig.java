@@ -3,6 +3,7 @@ package dev.tidewater.kafka;
 import dev.tidewater.core.log.FenceMemory;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.common.config.ConfigDef;
+import org.jspecify.annotations.Nullable;
 
 /// How to reach a job's Kafka cluster.
 ///
@@ -59,6 +61,10 @@ public record KafkaConfig(
 
     /// The operator's word that the brokers do not have the [MarkerDefect], whatever their version.
     public static final String BROKER_KEEPS_MARKERS = "tidewater.broker.keeps.markers";
+
+    /// The id of the only cluster to talk to. Without it, that is the one in which a process has found the job.
+    public static final String CLUSTER_ID = "tidewater.cluster.id";
+
     /// Starts a property that only a plug-in knows, such as a login handler. The plug-in gets the rest of the name.
     public static final String PLUGIN_PREFIX = "plugin.";
 
@@ -73,6 +79,7 @@ public record KafkaConfig(
             BROKER_EXPIRY_MS,
             BROKER_IDLE_MS,
             BROKER_KEEPS_MARKERS,
+            CLUSTER_ID,
             REPLICAS);
 
     public KafkaConfig {
@@ -137,6 +144,16 @@ public record KafkaConfig(
                 .map(proxy -> InetSocketAddress.createUnresolved(proxy.getHost(), proxy.getPort()))
                 .findFirst()
                 .orElseGet(() -> InetSocketAddress.createUnresolved(host, port));
+    }
+
+    /// How long to wait before another connection, after this many have failed since the first.
+    public Duration reconnectBackoff(long failures) {
+        return Duration.ofMillis(new ConnectionSettings(this).reconnectBackoff().backoff(failures));
+    }
+
+    @Nullable
+    String clusterId() {
+        return properties.get(CLUSTER_ID);
     }
 
     long lingerNs() {

@@ -132,12 +132,12 @@ public final class KafkaLog implements Log, AutoCloseable {
     /// Polls until `done` holds. For start-up and tools, which may block.
     ///
     /// @param what is being waited for, for the error message
-    /// @throws KafkaException if the time-out passes, or Kafka refuses the login
+    /// @throws KafkaException if the time-out passes, or Kafka refuses this client from the start
     public void await(String what, Duration timeout, BooleanSupplier done) {
         long deadlineNs = time.exactNs() + timeout.toNanos();
         while (!done.getAsBoolean()) {
-            if (network.refusedLogin() != null) {
-                throw network.refusedLogin();
+            if (network.refusal() != null) {
+                throw network.refusal();
             }
             if (Thread.interrupted()) {
                 throw new InterruptException("interrupted while waiting for " + what);
@@ -255,6 +255,16 @@ public final class KafkaLog implements Log, AutoCloseable {
     @Override
     public List<String> silentFollowers() {
         return offsets.silentFollowers();
+    }
+
+    @Override
+    public @Nullable String connectionFailure() {
+        for (Broker broker : routes.liveBrokers()) {
+            if (broker.dialer.failure() != null) {
+                return "its last connection to the broker at " + broker + " failed: " + broker.dialer.failure();
+            }
+        }
+        return null;
     }
 
     ReplicaMap replicaMap() {

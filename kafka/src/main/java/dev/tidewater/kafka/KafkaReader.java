@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
@@ -33,6 +34,12 @@ final class KafkaReader implements LogReader {
     /// Enough for a usual batch. A larger one comes when its partition is the first of a request.
     private static final int PROBE_BYTES = 16 << 10;
 
+    private static final long MOST_REMOTE_WAIT_NS = 8 * Fetcher.LONGEST_WAIT_NS;
+
+    /// An answer with no batch, although the log goes on. A broker gives that for a hole, and also when its remote
+    /// storage is slow, so it proves nothing until the offset is known to be on the broker's own disk.
+    private record Unexplained(PartitionData answer, CompletableFuture<Long> localStart) {}
+
     final Route route;
     final Isolation isolation;
     final Continuity continuity;
@@ -44,6 +51,7 @@ final class KafkaReader implements LogReader {
     private long end = -1;
 
     private long notBeforeNs;
+    private long remoteWaitNs;
     private long gatherNs;
     private long askedNs;
     private long answeredNs;
@@ -59,6 +67,7 @@ final class KafkaReader implements LogReader {
     private boolean foundNothing;
     private boolean inFlight;
     private boolean closed;
+    private @Nullable Unexplained unexplained;
     private @Nullable RangeCheck rangeCheck;
     private @Nullable LogGapException gap;
 
@@ -175,6 +184,11 @@ final class KafkaReader implements LogReader {
         return end >= 0 && records.fetchOffset() >= end;
     }
 
+    /// The wait for a reader that is behind. Before Kafka 3.8, it limits the broker's reads from remote storage too.
+    long remoteWaitNs() {
+        return remoteWaitNs;
+    }
+
     /// The broker to fetch from now, or null if no fetch is wanted or possible.
     @Nullable
     Broker source(boolean mayFetchAhead) {
@@ -189,13 +203,26 @@ final class KafkaReader implements LogReader {
             return null;
         }
         if (answerDueNs == Long.MAX_VALUE) {
-            answerDueNs = time.nowNs() + Fetcher.LONGEST_WAIT_NS;
+            answerDueNs = time.nowNs() + Math.max(Fetcher.LONGEST_WAIT_NS, remoteWaitNs);
+        }
+        if (unexplained != null) {
+            explain(unexplained);
+            return null;
         }
         if (rangeCheck != null && !isCleared(rangeCheck)) {
             return null;
         }
         rangeCheck = null;
         return time.reached(notBeforeNs) ? route.target() : null;
+    }
+
+    private void explain(Unexplained empty) {
+        if (empty.localStart.isDone()) {
+            unexplained = null;
+            restUntil(time.nowNs());
+            boolean isLocal = !empty.localStart.isCompletedExceptionally() && empty.localStart.join() <= askedOffset;
+            interpret(empty.answer, isLocal && route.leaderEpoch == askedLeaderEpoch);
+        }
     }
 
     private boolean wantsMore(boolean mayFetchAhead) {
@@ -206,7 +233,7 @@ final class KafkaReader implements LogReader {
     /// Takes the records that another reader has just accepted, if they are this one's next too. So a standby costs the
     /// brokers nothing in a lane that its writer reads anyway.
     void overhear(KafkaReader other, PartitionData answer, boolean mayFetchAhead) {
-        boolean isResting = !inFlight && gap == null && rangeCheck == null;
+        boolean isResting = !inFlight && gap == null && rangeCheck == null && unexplained == null;
         if (isResting
                 && gatherNs > 0
                 && route.equals(other.route)
@@ -293,13 +320,26 @@ final class KafkaReader implements LogReader {
         } else if (error != Errors.NONE) {
             fetcher.onRetry(route, error);
             onLost();
-        } else if (seen != null && continuity.isAsking()) {
-            return judge(answer, seen, isBare);
+        } else if (!isBare || endOf(answer) <= askedOffset) {
+            return interpret(answer, isBare);
         } else {
-            foundNothing = isBare;
-            return accept(answer);
+            remoteWaitNs = Math.clamp(2 * remoteWaitNs, Fetcher.LONGEST_WAIT_NS, MOST_REMOTE_WAIT_NS);
+            if (isFetchingRecords()) {
+                return interpret(answer, false);
+            }
+            unexplained = new Unexplained(answer, fetcher.localStart(route));
         }
         return false;
+    }
+
+    /// @param isEmpty whether the answer proves that the log has no batch from the asked offset to its end
+    private boolean interpret(PartitionData answer, boolean isEmpty) {
+        Landmark seen = continuity.seen();
+        if (seen != null && continuity.isAsking()) {
+            return judge(answer, seen, isEmpty);
+        }
+        foundNothing = isEmpty;
+        return accept(answer);
     }
 
     /// Whether the log had no batch for the last fetch. Its end may still be further on, behind a hole.
@@ -336,6 +376,9 @@ final class KafkaReader implements LogReader {
                             ? new AbortedTransactions(
                                     Objects.requireNonNullElse(answer.abortedTransactions(), List.of()))
                             : null);
+        }
+        if (hasCaughtUp()) {
+            remoteWaitNs = 0;
         }
         if (records.fetchOffset() > before) {
             lastDataNs = time.nowNs();

@@ -17,14 +17,13 @@ import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.admin.AdminClientConfig;
-import org.apache.kafka.common.config.AbstractConfig;
-import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.ChannelBuilder;
 import org.apache.kafka.common.network.ChannelState;
 import org.apache.kafka.common.network.KafkaChannel;
 import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.NetworkSend;
-import org.apache.kafka.common.network.Selectable;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.network.Send;
 import org.apache.kafka.common.utils.Time;
@@ -42,6 +41,8 @@ final class Network implements AutoCloseable {
     final LoopTime time;
     final Throttles throttles = new Throttles();
     final String clientId;
+    final ConnectionSettings settings;
+    private final Handshake handshake;
     private final int produceConnections;
     private final KafkaConfig config;
     private final Metrics metrics;
@@ -54,15 +55,18 @@ final class Network implements AutoCloseable {
     private boolean troubled;
     private String lastProblem = "no answer";
     private long nextWarningNs;
-    private @Nullable AuthenticationException refusedLogin;
+    private boolean hasBeenAdmitted;
+    private @Nullable KafkaException refusal;
 
     Network(KafkaConfig config, LoopTime time) {
         this.time = time;
         this.config = config;
         this.clientId = config.properties().getOrDefault(AdminClientConfig.CLIENT_ID_CONFIG, "tidewater");
         this.produceConnections = config.produceConnections();
-        AbstractConfig client = new AbstractConfig(AdminClientConfig.configDef(), config.clientProperties(), false);
+        this.settings = new ConnectionSettings(config);
+        this.handshake = new Handshake(config.clusterId());
         LogContext context = new LogContext();
+        ChannelBuilder channels = ClientUtils.createChannelBuilder(settings.client, Time.SYSTEM, context);
         this.metrics = new Metrics();
         this.selector = new Selector(
                 MAX_RESPONSE_BYTES,
@@ -72,7 +76,7 @@ final class Network implements AutoCloseable {
                 "tidewater",
                 Map.of(),
                 false,
-                ClientUtils.createChannelBuilder(client, Time.SYSTEM, context),
+                channels,
                 context);
     }
 
@@ -149,9 +153,21 @@ final class Network implements AutoCloseable {
         return lastProblem;
     }
 
+    /// Why a broker has refused this client, unless one has ever taken it. After that a refusal is passing trouble.
     @Nullable
-    AuthenticationException refusedLogin() {
-        return refusedLogin;
+    KafkaException refusal() {
+        return hasBeenAdmitted ? null : refusal;
+    }
+
+    void onRefusal(Connection connection, KafkaException reason) {
+        refusal = reason;
+        connection.fail(Causes.of(reason));
+    }
+
+    /// Throws as [Handshake#checkCluster] does.
+    void onGreeted(@Nullable String clusterId) {
+        handshake.checkCluster(clusterId);
+        hasBeenAdmitted = true;
     }
 
     /// Notes a problem that is being retried. Few are logged, since an outage repeats them many times a second.
@@ -173,9 +189,10 @@ final class Network implements AutoCloseable {
         return new Addresses(config.route(host, port), this::wakeup);
     }
 
-    /// Its socket is opened once its address is known.
+    /// Its socket is opened in its turn, once its address is known.
     Connection connect(Pool pool) {
         Connection connection = new Connection(Long.toString(connectionsOpened++), this, pool);
+        pool.broker.dialer.enter(connection);
         connections.add(connection);
         connectionsById.put(connection.id, connection);
         time.wakeAt(time.nowNs());
@@ -183,17 +200,20 @@ final class Network implements AutoCloseable {
     }
 
     void dial(Connection connection, InetSocketAddress address) throws IOException {
-        selector.connect(
-                connection.id, address, Selectable.USE_DEFAULT_BUFFER_SIZE, Selectable.USE_DEFAULT_BUFFER_SIZE);
+        selector.connect(connection.id, address, settings.sendBufferBytes(), settings.receiveBufferBytes());
         // Otherwise the system goes on trying to deliver a request for minutes after it has been given up.
         ((SocketChannel) selector.channel(connection.id).selectionKey().channel())
                 .setOption(StandardSocketOptions.SO_LINGER, 0);
         time.wakeAt(time.nowNs());
     }
 
-    boolean isReady(Connection connection) {
+    boolean isConnected(Connection connection) {
         KafkaChannel channel = selector.channel(connection.id);
-        return channel != null && channel.isConnected() && channel.ready();
+        return channel != null && channel.isConnected();
+    }
+
+    boolean isReady(Connection connection) {
+        return isConnected(connection) && selector.channel(connection.id).ready();
     }
 
     /// Writes what the socket takes at once, which saves three system calls. The selector writes any rest.
@@ -227,8 +247,7 @@ final class Network implements AutoCloseable {
             return;
         }
         if (state.exception() != null) {
-            refusedLogin = state.exception();
-            connection.fail(state.exception().toString());
+            onRefusal(connection, state.exception());
         } else if (state.state() == ChannelState.State.NOT_CONNECTED) {
             connection.fail("could not connect");
         } else {

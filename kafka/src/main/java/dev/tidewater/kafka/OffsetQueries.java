@@ -26,6 +26,7 @@ final class OffsetQueries {
     /// Kafka tells a consumer only of what is replicated. Followers answer only the last of these.
     private enum Bound {
         START(ListOffsetsRequest.EARLIEST_TIMESTAMP, ListOffsetsRequest.CONSUMER_REPLICA_ID),
+        LOCAL_START(ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP, ListOffsetsRequest.CONSUMER_REPLICA_ID),
         END(ListOffsetsRequest.LATEST_TIMESTAMP, ListOffsetsRequest.CONSUMER_REPLICA_ID),
         LEADERS_END(ListOffsetsRequest.LATEST_TIMESTAMP, ListOffsetsRequest.DEBUGGING_REPLICA_ID);
 
@@ -60,6 +61,11 @@ final class OffsetQueries {
 
     CompletableFuture<Long> start(Route route) {
         return ask(route, Bound.START, null);
+    }
+
+    /// Any records before this offset are in remote storage alone.
+    CompletableFuture<Long> localStart(Route route) {
+        return ask(route, Bound.LOCAL_START, null);
     }
 
     /// The high watermark, which open transactions do not hold back.
@@ -163,7 +169,10 @@ final class OffsetQueries {
                 .broker()
                 .offsets
                 .submit(new Call<>(
-                        Api.OFFSETS, request, answer -> onAnswer(queries, epochs, answer), () -> retry(queries)));
+                        destination.bound() == Bound.LOCAL_START ? Api.LOCAL_OFFSETS : Api.OFFSETS,
+                        request,
+                        answer -> onAnswer(queries, epochs, answer),
+                        () -> retry(queries)));
     }
 
     /// @param epochs those that the request named
@@ -181,6 +190,8 @@ final class OffsetQueries {
                             routes.expect(query.route(), requireNonNull(epochs.get(partition)) + 1);
                         } else if (error == Errors.UNKNOWN_LEADER_EPOCH && query.isToOutOfSyncReplica()) {
                             query.result().complete(result.offset()); // It knows of no later leader either.
+                        } else if (error == Errors.UNSUPPORTED_VERSION && query.bound() == Bound.LOCAL_START) {
+                            query.result().complete(0L); // Such a broker has no tiers.
                         } else if (error != Errors.NONE && !Api.isTransient(error)) {
                             query.result()
                                     .completeExceptionally(new KafkaException(partition + ": " + Api.describe(error)));

@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /// The connections to one broker for one purpose, opened as they are needed.
 final class Pool {
-    private static final long RECONNECT_NS = 50 * MS;
-    private static final long MIN_TIMEOUT_NS = 3 * SECOND;
+    private static final long RETRY_NS = 50 * MS;
     private static final long MAX_TIMEOUT_NS = 24 * SECOND;
     /// A quota on requests asks for a second at most, however far it has been passed. Enough connections would keep it
     /// passed at that pace, and meanwhile every fetch is answered with nothing.
@@ -27,7 +26,7 @@ final class Pool {
     /// Set by a failure, by the broker's throttle, and by [#rest].
     private long notBeforeNs;
     /// Grows while requests time out, so that a slow link still gets a large batch through.
-    private long timeoutNs = MIN_TIMEOUT_NS;
+    private long timeoutNs;
 
     private long throttledUntilNs;
     /// How many answers in a row have asked for a second or more.
@@ -39,6 +38,7 @@ final class Pool {
         this.network = network;
         this.broker = broker;
         this.limit = limit;
+        this.timeoutNs = network.settings.requestTimeoutNs;
     }
 
     /// A connection with no call, which may still be opening, or null if the caller must try again in a later pass.
@@ -86,7 +86,7 @@ final class Pool {
         long nowNs = network.time.nowNs();
         longThrottles = askedNs >= SECOND ? Math.min(longThrottles + 1, MOST_EXTRA_SECONDS + 1) : 0;
         long throttleNs = askedNs + Math.max(0, longThrottles - 1) * SECOND;
-        timeoutNs = Math.max(MIN_TIMEOUT_NS, timeoutNs - timeoutNs / 16);
+        timeoutNs = Math.max(network.settings.requestTimeoutNs, timeoutNs - timeoutNs / 16);
         rest(throttleNs);
         throttledUntilNs = Math.max(throttledUntilNs, nowNs + throttleNs);
         allowance.onAnswer(bytes, askedNs, nowNs);
@@ -98,11 +98,11 @@ final class Pool {
     }
 
     void onTimeout() {
-        timeoutNs = Math.min(MAX_TIMEOUT_NS, timeoutNs + timeoutNs / 2);
+        timeoutNs = Math.max(timeoutNs, Math.min(MAX_TIMEOUT_NS, timeoutNs + timeoutNs / 2));
     }
 
     void onFailure() {
-        rest(RECONNECT_NS);
+        rest(RETRY_NS);
         network.time.wakeAt(notBeforeNs);
         List<Call<?>> lost = List.copyOf(waiting);
         waiting.clear();

@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 /// delays nothing.
 final class Routes {
     private static final long URGENT_INTERVAL_NS = 100 * MS;
-    private static final long USUAL_INTERVAL_NS = 5 * SECOND;
     /// A broker may learn of a new topic late. One that none has shown for this long was deleted.
     private static final long DELETED_AFTER_NS = 10 * SECOND;
     /// Ample time for news of an election to reach most brokers.
@@ -242,7 +241,7 @@ final class Routes {
                 .flatMap(topic -> topic.routes.values().stream())
                 .allMatch(route -> route.leader != null || route.gap != null);
         if (complete) {
-            dueNs = askedNs + USUAL_INTERVAL_NS;
+            dueNs = askedNs + Math.max(URGENT_INTERVAL_NS, network.settings.metadataAgeNs);
         }
     }
 

@@ -76,6 +76,8 @@ public final class TopicSetup {
             }
             return up;
         });
+        // A cluster on which no log can work is refused before it gets any topic.
+        new BlockingLog(kafka).close();
     }
 
     /// Creates those of the job's topics that do not exist, waits for their leaders, and then does as [#check].

@@ -40,6 +40,7 @@ public final class Topics implements AutoCloseable {
         properties.putIfAbsent(AdminClientConfig.RETRY_BACKOFF_MS_CONFIG, 25);
         properties.putIfAbsent(AdminClientConfig.RETRY_BACKOFF_MAX_MS_CONFIG, 250);
         properties.putIfAbsent(AdminClientConfig.RECONNECT_BACKOFF_MAX_MS_CONFIG, 250);
+        properties.putIfAbsent(AdminClientConfig.BOOTSTRAP_RESOLVE_TIMEOUT_MS_CONFIG, 10_000);
         this.admin = Admin.create(properties);
     }
 
@@ -55,6 +56,7 @@ public final class Topics implements AutoCloseable {
         try {
             described = retrying(NEWS_TIMEOUT, () -> describe(topic));
         } catch (UnknownTopicOrPartitionException e) {
+            checkCluster();
             LogGapException gap = new LogGapException("topic " + topic + " does not exist");
             gap.initCause(e);
             throw gap;
@@ -65,8 +67,21 @@ public final class Topics implements AutoCloseable {
                 .getOrDefault(topic, seen)
                 .changeTo(seen, config.growing().contains(topic));
         if (change != null) {
+            checkCluster();
             throw new LogGapException("topic " + topic + " " + change);
         }
+        return seen;
+    }
+
+    /// Its configuration, kept to the cluster that answers now.
+    public KafkaConfig pinned() {
+        return config.withProperty(KafkaConfig.CLUSTER_ID, checkCluster());
+    }
+
+    /// Returns the cluster's id, or throws as [Handshake#checkCluster] does.
+    private String checkCluster() {
+        String seen = join(admin.describeCluster().clusterId());
+        new Handshake(config.clusterId()).checkCluster(seen);
         return seen;
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import org.apache.kafka.common.KafkaException;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +25,16 @@ class AddressesTest extends OnSharedBrokers {
     void anUnknownNameIsReported() {
         assertThatThrownBy(() -> KafkaLog.open(named(TestNames.UNKNOWN), Duration.ofSeconds(1)))
                 .hasMessageContaining("its name is unknown: " + TestNames.UNKNOWN);
+    }
+
+    @Test
+    void aNameThatIsUnknownToTheAdminClientMayYetAppear() {
+        try (Topics topics = Topics.open(named(TestNames.UNKNOWN).withProperty("bootstrap.resolve.timeout.ms", "1"))) {
+            assertThatThrownBy(topics::names)
+                    .isInstanceOfSatisfying(
+                            KafkaException.class,
+                            failure -> assertThat(Causes.mayPass(failure)).isTrue());
+        }
     }
 
     private KafkaConfig named(String host) {

@@ -34,7 +34,16 @@ final class LossyLink implements AutoCloseable {
     private final int brokerPort;
     private volatile Direction lossy = Direction.NEITHER;
 
+    /// Carries a connection's first answers in its own way.
+    interface Greeting {
+        void carry(Socket broker, Socket client) throws IOException;
+    }
+
     LossyLink(KafkaConfig direct) throws IOException {
+        this(direct, (_, _) -> {});
+    }
+
+    LossyLink(KafkaConfig direct, Greeting greeting) throws IOException {
         config = direct.withProperty(KafkaConfig.ROUTES, direct.bootstrap() + "=127.0.0.1:" + server.getLocalPort());
         brokerPort = URI.create("//" + direct.bootstrap()).getPort();
         run(() -> {
@@ -43,7 +52,10 @@ final class LossyLink implements AutoCloseable {
                 Socket broker = new Socket(InetAddress.getLoopbackAddress(), brokerPort);
                 sockets.addAll(List.of(client, broker));
                 run(() -> carry(client, broker, Direction.REQUESTS));
-                run(() -> carry(broker, client, Direction.ANSWERS));
+                run(() -> {
+                    greeting.carry(broker, client);
+                    carry(broker, client, Direction.ANSWERS);
+                });
             }
         });
     }

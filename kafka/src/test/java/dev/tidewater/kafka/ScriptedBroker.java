@@ -8,10 +8,15 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
@@ -24,7 +29,10 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.ApiVersionsResponse;
+import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
@@ -40,6 +48,16 @@ final class ScriptedBroker implements AutoCloseable {
     record Belief(int leader, int epoch, List<Integer> inSync, long replicatedEnd, long end) {}
 
     final AtomicInteger offsetRequests = new AtomicInteger();
+    final AtomicInteger connections = new AtomicInteger();
+    /// The connections that it has yet to take wait for this.
+    volatile CompletableFuture<Void> admission = CompletableFuture.completedFuture(null);
+
+    volatile String clusterId = "own";
+    /// The newest versions that it offers, where those are not Kafka's. -1 stands for none.
+    volatile Map<ApiKeys, Integer> newest = Map.of();
+    /// Its one record, at offset 0, is in remote storage. Like Kafka 3.7, it reads that only within the fetch's wait.
+    volatile int remoteReadMs;
+
     volatile Belief belief;
     /// What its metadata says, if that is not its belief.
     volatile @Nullable Belief described;
@@ -62,6 +80,7 @@ final class ScriptedBroker implements AutoCloseable {
         try {
             while (true) {
                 Socket client = server.accept();
+                connections.incrementAndGet();
                 Thread.ofVirtual().start(() -> serve(client));
             }
         } catch (IOException _) {
@@ -71,6 +90,7 @@ final class ScriptedBroker implements AutoCloseable {
 
     private void serve(Socket client) {
         try (client) {
+            admission.join();
             DataInputStream in = new DataInputStream(client.getInputStream());
             DataOutputStream out = new DataOutputStream(client.getOutputStream());
             while (true) {
@@ -97,18 +117,22 @@ final class ScriptedBroker implements AutoCloseable {
             case METADATA -> metadata(Objects.requireNonNullElse(described, belief));
             case LIST_OFFSETS ->
                 offsets(belief, ListOffsetsRequest.parse(new ByteBufferAccessor(body), header.apiVersion()));
+            case FETCH ->
+                fetch(FetchRequest.parse(new ByteBufferAccessor(body), header.apiVersion())
+                        .data());
             default -> throw new AssertionError(header);
         };
     }
 
-    private static ApiMessage versions() {
+    private ApiMessage versions() {
         var answer = new ApiVersionsResponseData();
         ApiKeys.clientApis().forEach(key -> answer.apiKeys().add(ApiVersionsResponse.toApiVersion(key)));
+        newest.forEach((key, version) -> answer.apiKeys().find(key.id).setMaxVersion(version.shortValue()));
         return answer;
     }
 
     private ApiMessage metadata(Belief now) {
-        var answer = new MetadataResponseData();
+        var answer = new MetadataResponseData().setClusterId(clusterId);
         cluster.forEach(broker -> answer.brokers()
                 .add(new MetadataResponseBroker()
                         .setNodeId(cluster.indexOf(broker))
@@ -125,6 +149,23 @@ final class ScriptedBroker implements AutoCloseable {
                         .setTopicId(TOPIC_ID)
                         .setPartitions(List.of(partition)));
         return answer;
+    }
+
+    private ApiMessage fetch(FetchRequestData request) {
+        boolean isRead = request.maxWaitMs() >= remoteReadMs
+                && request.topics().getFirst().partitions().getFirst().fetchOffset() == 0;
+        var partition = new FetchResponseData.PartitionData()
+                .setHighWatermark(1)
+                .setLastStableOffset(1)
+                .setRecords(
+                        isRead
+                                ? MemoryRecords.withRecords(
+                                        0, Compression.NONE, belief.epoch(), new SimpleRecord(1, new byte[] {7}))
+                                : MemoryRecords.EMPTY);
+        return new FetchResponseData()
+                .setResponses(List.of(new FetchResponseData.FetchableTopicResponse()
+                        .setTopicId(TOPIC_ID)
+                        .setPartitions(List.of(partition))));
     }
 
     private ApiMessage offsets(Belief now, ListOffsetsRequest request) {

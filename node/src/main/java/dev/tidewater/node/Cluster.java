@@ -76,6 +76,11 @@ public final class Cluster {
         return find().kafka;
     }
 
+    /// How to reach Kafka before the job has been found there.
+    KafkaConfig connection() {
+        return withDescription().kafka();
+    }
+
     public JobRecord job() {
         return find().job;
     }
@@ -132,7 +137,7 @@ public final class Cluster {
                 JobRecord job = JobRecord.read(topics, name).orElseThrow(() -> new NoSuchJob(name, complete.kafka()));
                 JobCode hosted = code.hosted(job);
                 Layout layout = job.layout(hosted, complete);
-                found = new Found(job, hosted, layout, job.bind(complete.kafka(), layout));
+                found = new Found(job, hosted, layout, job.bind(topics.pinned(), layout));
             }
         }
         return found;

@@ -69,7 +69,7 @@ public final class NodeMain {
     /// Refuses to run a worker on brokers, or on a Java, with which its output could be wrong.
     private static void checkFitness(Cluster cluster) {
         try {
-            Retries.untilKafkaAnswers(() -> {
+            Retries.untilKafkaAnswers(cluster.kafka(), _ -> {
                 FenceSelfTest.checkMemory(cluster.kafka());
                 ZoneRulesVersion.ofThisJava().admitTo(cluster.job(), cluster.kafka());
                 return cluster;
@@ -90,7 +90,7 @@ public final class NodeMain {
     private static Cluster awaitJob(Cluster cluster) {
         for (boolean told = false; ; told = true) {
             try {
-                return Retries.untilKafkaAnswers(() -> {
+                return Retries.untilKafkaAnswers(cluster.connection(), _ -> {
                     cluster.demandMigrated();
                     return cluster;
                 });

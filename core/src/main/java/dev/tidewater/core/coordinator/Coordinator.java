@@ -157,10 +157,14 @@ public final class Coordinator implements AutoCloseable {
 
     public StatusView status() {
         StatusView status = leading().status();
+        String cause = context.log().connectionFailure();
         return isInDoubt()
                 ? status.doubted(
-                        "%s has waited %d s for Kafka, so it may have been replaced, and all of this may be out of date"
-                                .formatted(status.leader(), context.log().stalledMs() / 1000))
+                        "%s has waited %d s for Kafka, so it may have been replaced, and all of this may be out of date%s"
+                                .formatted(
+                                        status.leader(),
+                                        context.log().stalledMs() / 1000,
+                                        cause == null ? "" : "; " + cause))
                 : status;
     }
 

@@ -93,6 +93,11 @@ public interface Log {
         return List.of();
     }
 
+    /// Why it cannot connect to a broker that is said to be up, such as a refused login.
+    default @Nullable String connectionFailure() {
+        return null;
+    }
+
     /// The longest wait that a broker's quota has lately imposed, or 0.
     default long throttledMs() {
         return 0;

@@ -19,7 +19,7 @@ final class AggregatorLoop {
     /// Runs until the process ends, replacing an aggregator whose log has failed.
     void run(KafkaConfig kafka, Function<Log, Aggregator> withLog) {
         while (true) {
-            try (KafkaLog log = Retries.untilKafkaAnswers(() -> KafkaLog.open(kafka))) {
+            try (KafkaLog log = Retries.untilKafkaAnswers(kafka, KafkaLog::open)) {
                 Aggregator aggregator = withLog.apply(log);
                 inbox.waitOn(log);
                 while (log.failure() == null) {

@@ -10,6 +10,7 @@ import dev.tidewater.kafka.replicas.ReplicaMap;
 import dev.tidewater.kafka.replicas.SlowBrokers;
 import dev.tidewater.kafka.replicas.Verdict;
 import dev.tidewater.node.Cluster;
+import dev.tidewater.node.Retries;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.http.Standing;
 import java.io.IOException;
@@ -60,7 +61,8 @@ final class BrokerWatch {
 
     private void judge() {
         SlowBrokers slowBrokers = new SlowBrokers();
-        try (ReplicaProbe probe = new ReplicaProbe(cluster.kafka(), topics)) {
+        try (ReplicaProbe probe =
+                Retries.untilKafkaAnswers(cluster.kafka(), config -> new ReplicaProbe(config, topics))) {
             while (true) {
                 map = probe.map(verdict.slow());
                 Verdict next = slowBrokers.onRound(map, probe.round(map, SlowBrokers.ROUND));
@@ -73,7 +75,8 @@ final class BrokerWatch {
     }
 
     private void moveLeaders() {
-        try (Reassigner kafka = new Reassigner(cluster.kafka(), topics, this::isWell)) {
+        try (Reassigner kafka =
+                Retries.untilKafkaAnswers(cluster.kafka(), config -> new Reassigner(config, topics, this::isWell))) {
             LeaderMover mover = new LeaderMover(kafka, homes);
             while (true) {
                 Waits.sleep(SlowBrokers.ROUND);

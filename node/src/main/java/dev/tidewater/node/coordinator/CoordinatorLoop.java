@@ -36,7 +36,7 @@ final class CoordinatorLoop {
     /// Runs until the job has a later wiring, replacing a coordinator whose log has failed.
     void run(KafkaConfig kafka, Function<Log, Coordinator> withLog) {
         while (true) {
-            try (KafkaLog opened = Retries.untilKafkaAnswers(() -> KafkaLog.open(kafka));
+            try (KafkaLog opened = Retries.untilKafkaAnswers(kafka, KafkaLog::open);
                     Coordinator coordinator = withLog.apply(opened)) {
                 inbox.waitOn(opened);
                 drive(opened, coordinator);

@@ -8,6 +8,7 @@ import dev.tidewater.core.state.DamagedFile;
 import dev.tidewater.core.state.StoreFindings;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
+import dev.tidewater.node.Retries;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.job.StoredAmendments;
@@ -46,7 +47,7 @@ final class Janitor implements Runnable {
         this.loop = loop;
         CheckpointStore store = cluster.openStore();
         this.sweeper = new Sweeper(store, cluster.layout().lanes().size(), clock, new SecureRandom().nextLong());
-        Topics topics = Topics.open(cluster.kafka());
+        Topics topics = Retries.untilKafkaAnswers(cluster.kafka(), Topics::open);
         this.trimming = new Trimming(cluster, loop, topics, store);
         this.topicWatch = new TopicWatch(cluster, loop, topics, new StoredAmendments(store));
     }

@@ -24,7 +24,7 @@ final class SequencerLoop {
 
     private static void run(Cluster cluster, TableBoard board, int summaryInterval) {
         while (true) {
-            try (KafkaLog log = Retries.untilKafkaAnswers(() -> KafkaLog.open(cluster.kafka()))) {
+            try (KafkaLog log = Retries.untilKafkaAnswers(cluster.kafka(), KafkaLog::open)) {
                 Sequencer sequencer = new Sequencer(cluster.layout(), board, log, new SystemClock(), summaryInterval);
                 while (sequencer.failure() == null) {
                     log.poll(sequencer.doWork() ? 0 : sequencer.idleNs());

@@ -93,7 +93,7 @@ final class EventLoop implements Runnable {
 
     private void runWriter(boolean isFirst) {
         Wired wired = shared.wired.get();
-        try (KafkaLog log = Retries.untilKafkaAnswers(() -> KafkaLog.open(wired.kafka))) {
+        try (KafkaLog log = Retries.untilKafkaAnswers(wired.kafka, KafkaLog::open)) {
             Writer writer = new Writer(log.producerId(), shared.name, thread);
             try (WriterLink opened = shared.links.open(writer.id(), log::wakeup);
                     Backend state = shared.state.backend(writer.id(), log::wakeup);

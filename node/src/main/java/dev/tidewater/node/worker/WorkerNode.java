@@ -43,7 +43,7 @@ public final class WorkerNode {
                 name,
                 site(config),
                 () -> new EventLoop.Wired(cluster.layout(), kafka(cluster.kafka(), memory)),
-                () -> Retries.untilKafkaAnswers(cluster::rewire),
+                () -> Retries.untilKafkaAnswers(cluster.kafka(), _ -> cluster.rewire()),
                 new BackgroundVersions(cluster.versions().guarded()),
                 BackgroundSizeLimit.of(cluster),
                 settings(config, memory),

@@ -92,6 +92,10 @@ public final class Heartbeats {
         if (trouble != null) {
             problems.add(new WorkerMessage.Problem(null, BinSet.EMPTY, trouble));
         }
+        String unconnected = context.log().connectionFailure();
+        if (unconnected != null && stalledMs > context.settings().heartbeatMs()) {
+            problems.add(new WorkerMessage.Problem(null, BinSet.EMPTY, unconnected));
+        }
         for (String address : context.log().silentFollowers()) {
             String text = "it waits for the broker at " + address + ", an in-sync replica that does not answer it";
             problems.add(new WorkerMessage.Problem(null, BinSet.EMPTY, text));
