@@ -31,6 +31,7 @@ row. *Correctness* marks a choice that was made for right results and not for sp
 | [When a bin's state travels](move-styles.md) | Before the handoff | Moved keys' p99 was 42.5 ms, against 50.4 to 2,064. One bin at a time was better over all keys: 49 against 74. |
 | [Where it is copied from](copy-source.md) | The store, and not the old owner | Nothing that the runs could show. |
 | [Which bins move, and how fast](planner-and-pacing.md) | Local moves by CPU and bytes, at a pace that follows p99 | A hot spot moves about 6.5% of the bytes against 12.5%. The pacing was not measured alone. |
+| [One budget for moves](move-budget.md) | Copies and handoffs pay from one budget, which follows every sink and keeps out of closings. |
 | [What a move adds to latency](move-latency.md) | Paced replays, short slices, and detours round cold cells | Not measured alone. Together they halve what a move adds, and it takes half as long again. |
 | [Bursts of small steps](small-moves.md) | A gap between steps, even at the top pace | With tight settings, p99 in moves was 1.3 to 1.7 times steady, against 2.0 to 2.5. |
 | [Cost follows busy bins](busy-bins.md) | Bitmaps of changed bins, a shared replay, and longer steps | An idle writer's visits to bins in 20 s fell from 64,800 to 0 for marks and checkpoints alone. |

@@ -107,6 +107,7 @@ final class SharedLog implements Log {
 
         public long offset() { return offset; }
         public long timestampMs() { return stampMs; }
+        public dev.tidewater.api.Headers headers() { throw new UnsupportedOperationException(); }
         public Slice key() { return key; }
         public Slice value() { return value; }
         public Slice header(byte[] wanted) {

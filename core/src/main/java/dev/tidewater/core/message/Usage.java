@@ -4,8 +4,9 @@ import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/// What a writer reports for operators' eyes alone. No decision rests on it.
+/// What a writer has counted and sampled. The pace of moves goes by its sinks, and no other decision rests on it.
 public record Usage(List<LaneCounts> counts, List<StageUsage> stages, Map<String, SinkUsage> sinks) {
     public static final Usage NONE = new Usage(List.of(), List.of(), Map.of());
     /// How many keys are listed.
@@ -32,7 +33,12 @@ public record Usage(List<LaneCounts> counts, List<StageUsage> stages, Map<String
     /// A sink's records over the same time.
     ///
     /// @param perSecondByMs by how long it took from their logical time until they were acknowledged
-    public record SinkUsage(Map<Long, Float> perSecondByMs) {}
+    /// @param lastP99Ms of that time, since the last report alone; 0 if it has had no records
+    /// @param closing null unless its records come in long and regular bursts
+    public record SinkUsage(
+            Map<Long, Float> perSecondByMs,
+            long lastP99Ms,
+            @Nullable Closing closing) {}
 
     /// What some bins have counted in their whole lives, under any owner.
     ///

@@ -162,6 +162,9 @@ public sealed interface WorkerMessage {
             @Nullable List<LaneLoad> bins,
             Usage usage)
             implements WorkerMessage {
+        /// A writer that is further behind than this lags.
+        public static final long LAGGING_MS = 500;
+
         /// Releases before the fourth format send no lags of stages, and those before the fifth no usage.
         public Load {
             stageLagsMs = Objects.requireNonNullElse(stageLagsMs, Map.of());

@@ -106,15 +106,31 @@ class StandbysTest {
 
     /// A bin's events wait some 50 ms at its handoff. With a fifth of all bins in one second, that is 1% of them.
     @Test
-    void aDrainToStandbysHandsOverAFewBinsEachSecondWhileEventsFlow() {
+    void aDrainToStandbysBeginsWithAFewBinsASecondAndSpeedsUpWhileNothingSuffers() {
         Rig rig = underLoad();
+        int before = rig.worker("w0").bins();
         PlanView plan = rig.await(rig.leader().drain("w0"));
-        assertThat(plan.expectedMs()).isGreaterThan(7_000);
+        assertThat(plan.expectedMs()).isBetween(3_000L, 5_000L);
 
-        for (int second = 0; second < 12; second++) {
+        rig.run(1_000);
+        assertThat(before - rig.worker("w0").bins()).isBetween(1, BINS / 15);
+        rig.run(4_000);
+        assertThat(rig.worker("w0").bins()).isZero();
+    }
+
+    @Test
+    void itKeepsToAFewBinsASecondWhileMoreWouldRaiseLatency() {
+        Rig rig = underLoad();
+        rig.run(5_000);
+        rig.await(rig.leader().drain("w0"));
+
+        for (int second = 0, handed = BINS; second < 20; second++) {
+            long p99Us = handed > BINS / 40 ? 50_000 : 10_000;
+            rig.writers.values().forEach(writer -> writer.p99Us = p99Us);
             int before = rig.worker("w0").bins();
             rig.run(1_000);
-            assertThat(before - rig.worker("w0").bins()).isLessThanOrEqualTo(BINS / 15);
+            handed = before - rig.worker("w0").bins();
+            assertThat(handed).isLessThanOrEqualTo(BINS / 15);
         }
         assertThat(rig.worker("w0").bins()).isZero();
     }
@@ -133,6 +149,7 @@ class StandbysTest {
         rig.writers.values().forEach(writer -> {
             writer.diskBytes = 1L << 40;
             writer.eventsPerSecond = 1_000;
+            writer.p99Us = 10_000;
         });
         rig.run(1_000);
         return rig;

@@ -40,6 +40,7 @@ public final class StubWriter {
     long standbyBehindMs;
     double busy;
     double eventsPerSecond;
+    long p99Us;
     boolean first;
     public int format = Formats.NEWEST;
     public int coordinatorsFormat = Formats.NEWEST;
@@ -143,7 +144,18 @@ public final class StubWriter {
                     lane, clock.wallMs(), bins, idle, idle, Collections.nCopies(bins.size(), 1L << 20)));
         });
         return new WorkerMessage.Load(
-                writer.id(), busy, eventsPerSecond, 0, 0, 0, lagMs, stageLagsMs, diskBytes, null, lanes, Usage.NONE);
+                writer.id(),
+                busy,
+                eventsPerSecond,
+                0,
+                0,
+                p99Us,
+                lagMs,
+                stageLagsMs,
+                diskBytes,
+                null,
+                lanes,
+                Usage.NONE);
     }
 
     private void act(LaneId lane, LaneLedger ledger, LaneLedger.Group group, Tenure head) {

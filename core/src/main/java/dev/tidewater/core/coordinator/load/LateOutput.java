@@ -1,7 +1,7 @@
 package dev.tidewater.core.coordinator.load;
 
 import dev.tidewater.core.coordinator.membership.Member;
-import dev.tidewater.core.plan.Pacer;
+import dev.tidewater.core.message.WorkerMessage;
 import java.util.List;
 import java.util.Optional;
 
@@ -48,7 +48,7 @@ public final class LateOutput {
                 .sorted()
                 .skip(reports.size() / 2)
                 .findFirst()
-                .filter(medianMs -> medianMs > Pacer.LAGGING_MS / 2)
+                .filter(medianMs -> medianMs > WorkerMessage.Load.LAGGING_MS / 2)
                 .map("has high latency, and is usually %d ms behind its lanes' other readers"::formatted);
     }
 }

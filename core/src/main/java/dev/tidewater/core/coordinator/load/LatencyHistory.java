@@ -5,7 +5,6 @@ import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.coordinator.view.LatencySample;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.Clock;
-import dev.tidewater.core.plan.Pacer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -14,7 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 
-/// Sums up the writers' reports each second, for the pacer and for the latency chart.
+/// Sums up the writers' reports each second, for the pace of moves and for the latency chart.
 public final class LatencyHistory {
     private static final int KEPT_SECONDS = 600;
 
@@ -35,18 +34,17 @@ public final class LatencyHistory {
     }
 
     /// Adds the second that has just passed to the history, and returns each worker's part in it.
-    public Map<String, Pacer.Reading> sample(int movingSteps) {
-        Map<String, Pacer.Reading> readings = new TreeMap<>();
-        List<WorkerMessage.Load> all = new ArrayList<>();
+    public Map<String, Reading> sample(int movingSteps) {
+        Map<String, List<WorkerMessage.Load>> byWorker = new TreeMap<>();
         for (Member member : roster.latest()) {
-            loads.last(member).ifPresent(load -> {
-                all.add(load);
-                readings.merge(
-                        member.worker(),
-                        new Pacer.Reading(load.p99Us(), load.lagMs()),
-                        (a, b) -> new Pacer.Reading(Math.max(a.p99Us(), b.p99Us()), Math.max(a.lagMs(), b.lagMs())));
-            });
+            loads.last(member)
+                    .ifPresent(load -> byWorker.computeIfAbsent(member.worker(), _ -> new ArrayList<>())
+                            .add(load));
         }
+        List<WorkerMessage.Load> all =
+                byWorker.values().stream().flatMap(List::stream).toList();
+        Map<String, Reading> readings = new TreeMap<>();
+        byWorker.forEach((worker, threads) -> readings.put(worker, Reading.of(threads)));
         samples.addLast(new LatencySample(
                 clock.wallMs(),
                 events(all),

@@ -13,7 +13,6 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.plan.BinLoad;
 import dev.tidewater.core.plan.Host;
-import dev.tidewater.core.plan.Pacer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -142,7 +141,7 @@ public final class Loads {
     /// The time that the writer's bins of a stage have reached, or [Long#MAX_VALUE] if they do not lag.
     public long reachedMs(Member member, int stage) {
         long lagMs = worstLagMs(member, load -> load.stageLagsMs().getOrDefault(stage, Long.MIN_VALUE));
-        return lagMs > Pacer.LAGGING_MS ? clock.wallMs() - lagMs : Long.MAX_VALUE;
+        return lagMs > WorkerMessage.Load.LAGGING_MS ? clock.wallMs() - lagMs : Long.MAX_VALUE;
     }
 
     private long worstLagMs(Member member, ToLongFunction<WorkerMessage.Load> lagMs) {
@@ -155,7 +154,9 @@ public final class Loads {
 
     /// Whether it does not keep up. One whose bins only wait for other writers does.
     public boolean isLagging(Member member) {
-        return last(member).filter(load -> load.lagMs() > Pacer.LAGGING_MS).isPresent();
+        return last(member)
+                .filter(load -> load.lagMs() > WorkerMessage.Load.LAGGING_MS)
+                .isPresent();
     }
 
     /// Whether it lags, and is not known to be catching up.

@@ -1,7 +1,6 @@
 package dev.tidewater.core.coordinator.load;
 
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.plan.Pacer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -50,10 +49,10 @@ final class WriterMeter {
     void onLoad(WorkerMessage.Load load, long nowMs) {
         last = load;
         timeMs = nowMs;
-        if (load.account() == null || load.account().sendP99Us() / 1000 <= Pacer.LAGGING_MS) {
+        if (load.account() == null || load.account().sendP99Us() / 1000 <= WorkerMessage.Load.LAGGING_MS) {
             acknowledgedMs = nowMs;
         }
-        if (load.lagMs() <= Pacer.LAGGING_MS) {
+        if (load.lagMs() <= WorkerMessage.Load.LAGGING_MS) {
             onTimeMs = nowMs;
             lags.clear();
             return;

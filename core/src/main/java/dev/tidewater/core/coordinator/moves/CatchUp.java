@@ -1,6 +1,6 @@
 package dev.tidewater.core.coordinator.moves;
 
-import dev.tidewater.core.plan.Pacer;
+import dev.tidewater.core.message.WorkerMessage;
 import org.jspecify.annotations.Nullable;
 
 /// Tells from a destination's heartbeats whether its followers are gaining on their lane.
@@ -23,7 +23,7 @@ final class CatchUp {
         } else if (last == null || nowMs - last.timeMs() >= SAMPLE_MS) {
             isGaining = last != null && behindMs < last.behindMs();
             last = new Sample(nowMs, behindMs);
-            if (nearest == null || behindMs < Math.max(nearest.behindMs(), Pacer.LAGGING_MS)) {
+            if (nearest == null || behindMs < Math.max(nearest.behindMs(), WorkerMessage.Load.LAGGING_MS)) {
                 nearest = last;
             }
         }

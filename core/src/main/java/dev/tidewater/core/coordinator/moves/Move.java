@@ -7,6 +7,7 @@ import dev.tidewater.core.coordinator.cluster.ClusterLedger;
 import dev.tidewater.core.coordinator.cluster.ClusterState;
 import dev.tidewater.core.coordinator.cluster.StoredPlan;
 import dev.tidewater.core.coordinator.lanes.Lane;
+import dev.tidewater.core.coordinator.lanes.LongReplay;
 import dev.tidewater.core.coordinator.load.Loads;
 import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
@@ -78,6 +79,10 @@ public final class Move {
     private boolean mayCommit;
     /// Whether its bins have reached the destination in another way, so that it only waits for its time.
     private boolean isEarly;
+
+    private boolean awaitsBudget;
+    /// Since when it has had a [LongReplay] before it, or null.
+    private @Nullable Long longReplaySinceMs;
 
     private @Nullable StepProgress lastProgress;
     private long progressRevision;
@@ -169,6 +174,25 @@ public final class Move {
         return member != null && member.followed(lane.id()).warm().containsAll(step.bins());
     }
 
+    /// For how long it has needed a newer checkpoint, or -1 if it needs none. One bin speaks for the step, since a long
+    /// queue is looked at often.
+    long checkpointWaitMs() {
+        int bin = step.bins().firstFrom(0);
+        if (lane.ledger().status(bin).pins().size() <= 1
+                || destinationHolding().pinned().contains(bin)
+                || !LongReplay.awaits(lane, bin)) {
+            longReplaySinceMs = null;
+            return -1;
+        }
+        longReplaySinceMs = requireNonNullElse(longReplaySinceMs, clock.nowMs());
+        return clock.nowMs() - longReplaySinceMs;
+    }
+
+    /// Whether it is ready, and waits for nothing but the budget.
+    boolean awaitsBudget() {
+        return awaitsBudget;
+    }
+
     void start() {
         destination = roster.find(step.to());
         startedMs = clock.wallMs();
@@ -222,16 +246,17 @@ public final class Move {
     /// Goes on as far as it can. The lane must be settled.
     ///
     /// @param mayEvict whether an owner that does not release is itself to blame
-    /// @param mayAssign whether there is room for another handoff between its source and its destination
+    /// @param budgetWait what the budget has its handoff wait for, or null
     /// @param rivals the steps under way, whose earlier times for the same bins go first
-    void advance(boolean mayEvict, boolean mayAssign, List<Move> rivals) {
+    void advance(boolean mayEvict, @Nullable String budgetWait, List<Move> rivals) {
+        awaitsBudget = false;
         advancedMs = clock.nowMs();
         StepProgress progress = progress();
         BinSet awaited = progress.awaited();
         BinSet remaining = progress.cause() == null ? remaining(awaited.union(progress.arrived())) : BinSet.EMPTY;
         isEarly = remaining.isEmpty() && progress.cause() == null && isOrderedForLater();
         if (!remaining.isEmpty()) {
-            prepare(remaining, mayAssign, rivals);
+            prepare(remaining, budgetWait, rivals);
         } else if (isEarly) {
             enter(Phase.READY, "its time, in case its bins leave " + step.to().worker() + " before then");
         } else if (!awaited.isEmpty()) {
@@ -265,7 +290,7 @@ public final class Move {
                 .reduce(BinSet.EMPTY, BinSet::union);
     }
 
-    private void prepare(BinSet bins, boolean mayAssign, List<Move> rivals) {
+    private void prepare(BinSet bins, @Nullable String budgetWait, List<Move> rivals) {
         Member to = destination;
         if (to == null) {
             rollBack(step.to() + " is not running");
@@ -318,8 +343,9 @@ public final class Move {
             enter(Phase.READY, "an earlier handoff or takeover of its bins");
         } else if (rivals.stream().anyMatch(this::comesAfter)) {
             enter(Phase.READY, "a move of its bins at an earlier time");
-        } else if (!mayAssign && plan.plannedMs() == Tenure.AT_ONCE) {
-            enter(Phase.READY, "earlier handoffs to the same worker");
+        } else if (budgetWait != null && plan.plannedMs() == Tenure.AT_ONCE) {
+            awaitsBudget = true;
+            enter(Phase.READY, budgetWait);
         } else if (loads.isLosingGround(to) && plan.plannedMs() == Tenure.AT_ONCE) {
             enter(Phase.COPYING, to.worker() + " to catch up");
         } else {

@@ -6,8 +6,9 @@ import dev.tidewater.core.coordinator.cluster.ClusterLedger;
 import dev.tidewater.core.coordinator.cluster.ClusterRecord;
 import dev.tidewater.core.coordinator.cluster.StoredPlan;
 import dev.tidewater.core.coordinator.lanes.Lane;
-import dev.tidewater.core.coordinator.load.CopySpacer;
+import dev.tidewater.core.coordinator.lanes.LongReplay;
 import dev.tidewater.core.coordinator.load.Loads;
+import dev.tidewater.core.coordinator.load.MoveBudget;
 import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
@@ -15,7 +16,6 @@ import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
-import dev.tidewater.core.plan.Pacer;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Slot;
 import dev.tidewater.core.plan.Step;
@@ -35,24 +35,17 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/// Runs the pending steps of all applied plans, as many at a time as the pace allows.
+/// Runs the pending steps of all applied plans, as many at a time as the [MoveBudget] allows.
 ///
 /// A step counts against its destination's limit, and only while it copies. So a stuck source holds nothing but its
 /// own bins, and a stuck destination nothing but its own queue.
 public final class Mover {
-    /// After this long a step no longer counts against the cluster's limit, which stuck workers could otherwise fill.
-    private static final long PATIENCE_MS = 10_000;
     /// A plan with a start time begins to copy so long before the slowest pace would have to.
     private static final long SPARE_MS = 60_000;
-    /// Steps that share a replay are ready together, but their tenures start one by one while their output waits. So
-    /// no further step is committed while so many bins are being handed from one writer to another.
-    private static final int MOST_HANDED_BINS = Step.USUAL_BINS;
-    /// A handoff that takes longer is stuck or waits out a crowd of timers, and no longer counts.
-    private static final long HANDOFF_PATIENCE_MS = 1_000;
-
-    private record Route(Slot from, Slot to) {
+    /// Steps whose handoffs wait for the same things.
+    private record Route(Slot from, Slot to, int stage) {
         Route(Step step) {
-            this(step.from(), step.to());
+            this(step.from(), step.to(), step.lane().stage());
         }
     }
 
@@ -60,9 +53,7 @@ public final class Mover {
     private final Function<LaneId, Lane> lanes;
     private final Roster roster;
     private final Loads loads;
-    private final Pacer pacer;
-    private final CopySpacer spacer;
-    private final HandoffPace handoffs;
+    private final MoveBudget budget;
     private final Clock clock;
     /// By plan and step, until each one's end has been read back.
     private final SortedMap<Long, SortedMap<Integer, Move>> moves = new TreeMap<>();
@@ -75,7 +66,8 @@ public final class Mover {
     /// For each worker that is copying, the threads that are.
     private final Map<String, Set<Integer>> copying = new HashMap<>();
 
-    private final CheckpointWaits checkpointWaits = new CheckpointWaits();
+    /// The bins whose steps are next to start, once they have a newer checkpoint.
+    private final Map<LaneId, BinSet> uncheckpointed = new HashMap<>();
     private int stirred;
 
     public Mover(
@@ -83,16 +75,13 @@ public final class Mover {
             Function<LaneId, Lane> lanes,
             Roster roster,
             Loads loads,
-            Pacer pacer,
-            CopySpacer spacer,
+            MoveBudget budget,
             Clock clock) {
         this.ledger = ledger;
         this.lanes = lanes;
         this.roster = roster;
         this.loads = loads;
-        this.pacer = pacer;
-        this.spacer = spacer;
-        this.handoffs = new HandoffPace(ledger.layout(), clock);
+        this.budget = budget;
         this.clock = clock;
     }
 
@@ -119,7 +108,7 @@ public final class Mover {
             }
         }
         queued.addAll(own.values());
-        leadsMs.put(plan.id(), pacer.longestMs(plan.plan().steps()) + SPARE_MS);
+        leadsMs.put(plan.id(), budget.longestMs(plan.plan().steps()) + SPARE_MS);
         return own;
     }
 
@@ -136,52 +125,64 @@ public final class Mover {
     /// Starts what may start. It looks at every queued step, so it is not for every duty cycle.
     public void schedule() {
         long wallMs = clock.wallMs();
-        pacer.setRelieving(relieving(wallMs));
-        handoffs.setFlowing(roster.latest().stream()
-                .flatMap(member -> loads.last(member).stream())
-                .anyMatch(load -> load.eventsPerSecond() > 0));
-        Map<String, Double> counts = new HashMap<>();
-        double total = 0;
+        budget.setRelieving(relieving(wallMs));
+        countUnderWay();
+        Set<Route> backedUp = active.stream()
+                .filter(Move::awaitsBudget)
+                .map(move -> new Route(move.step()))
+                .collect(Collectors.toCollection(HashSet::new));
         for (Move move : active) {
-            if (move.phase() == Move.Phase.COPYING) {
-                counts.merge(move.step().to().worker(), weightOf(move), Double::sum);
-                total += move.phaseMs() < PATIENCE_MS ? weightOf(move) : 0;
-            }
-            if (!move.mayCommit() && planOf(move).isDue(wallMs) && !mustRest(move)) {
-                allowCommit(move);
-                spacer.pass(move.step().to().worker(), Pacer.LIGHTEST_STEP);
+            if (!move.mayCommit()
+                    && planOf(move).isDue(wallMs)
+                    && (isHurried(move) || backedUp.add(new Route(move.step())))) {
+                move.allowCommit();
             }
         }
-        checkpointWaits.beginPass();
+        uncheckpointed.clear();
         for (Move move : mostUrgentFirst()) {
             StoredPlan plan = planOf(move);
-            String worker = move.step().to().worker();
             boolean mayCopy = plan.isDue(wallMs + leadsMs.getOrDefault(plan.id(), 0L));
+            String budgetWait = budget.copyWaitsFor(move.step().to().worker(), isHurried(move));
             if (!move.lane().isOpen()) {
                 move.waitFor("the lane's ledger");
             } else if (isUnderWay(move, mayCopy)) {
-                start(move, Pacer.LIGHTEST_STEP, plan.isDue(wallMs));
+                start(move, true, plan.isDue(wallMs));
             } else if (plan.state() == Plan.State.CANCELLED) {
                 move.rollBack("the plan was cancelled");
                 record(move);
             } else if (!mayCopy) {
                 move.waitFor(move.whyNotDue());
-            } else if (!isHurried(move) && checkpointWaits.holdsBack(move, clock.nowMs())) {
+            } else if (!isHurried(move) && awaitsCheckpoint(move)) {
                 move.waitFor("a newer checkpoint to start from");
-            } else if (counts.getOrDefault(worker, 0.0) >= pacer.steps(worker)) {
+            } else if (!isHurried(move) && backedUp.contains(new Route(move.step()))) {
                 move.waitFor("earlier steps to the same worker");
-            } else if (total >= pacer.clusterSteps(worker)) {
-                move.waitFor("room under the cluster's limit on steps");
-            } else if (mustRest(move)) {
-                move.waitFor("a rest between steps");
+            } else if (budgetWait != null) {
+                move.waitFor(budgetWait);
             } else {
-                double weight = weightOf(move);
-                start(move, weight, plan.isDue(wallMs));
-                counts.merge(worker, weight, Double::sum);
-                total += weight;
+                start(move, isCopied(move), plan.isDue(wallMs));
             }
         }
         queued.removeIf(move -> move.phase() != Move.Phase.QUEUED);
+    }
+
+    /// Asks for one if the step would have a [LongReplay], and returns whether that is still worth waiting for.
+    private boolean awaitsCheckpoint(Move move) {
+        long waitedMs = move.checkpointWaitMs();
+        if (waitedMs >= 0) {
+            uncheckpointed.merge(move.step().lane(), move.step().bins(), BinSet::union);
+        }
+        return waitedMs >= 0 && waitedMs < LongReplay.WAIT_MS;
+    }
+
+    private void countUnderWay() {
+        budget.beginCount();
+        for (Move move : active) {
+            if (move.phase() == Move.Phase.COPYING) {
+                budget.countCopy(move.step(), isCopied(move), move.phaseMs());
+            } else if (move.phase() == Move.Phase.ASSIGNED) {
+                budget.countHandoff(move.step(), move.phaseMs());
+            }
+        }
     }
 
     private StoredPlan planOf(Move move) {
@@ -189,8 +190,8 @@ public final class Mover {
     }
 
     /// A standby may have gone since the step was planned.
-    private double weightOf(Move move) {
-        return pacer.weightOf(move.step(), move.step().toStandby() && move.hasStandby());
+    private static boolean isCopied(Move move) {
+        return move.step().toStandby() && move.hasStandby();
     }
 
     /// The workers to which steps that are due take the bins of overloaded ones.
@@ -220,28 +221,6 @@ public final class Mover {
         return first;
     }
 
-    private boolean mustRest(Move move) {
-        boolean isTooSoon =
-                !spacer.admits(move.step().to().worker()) || (!handoffs.admits(move.step()) && isCopied(move));
-        return isTooSoon && !isHurried(move);
-    }
-
-    private static boolean isCopied(Move move) {
-        return move.phase() == Move.Phase.READY || move.hasStandby();
-    }
-
-    private void allowCommit(Move move) {
-        move.allowCommit();
-        if (isCopied(move)) {
-            handoffs.pass(move.step());
-        }
-    }
-
-    /// How long the handoffs of these steps take at least, whatever they have to copy.
-    public long handoffsMs(List<Step> steps) {
-        return handoffs.expectedMs(steps);
-    }
-
     private boolean isHurried(Move move) {
         return planOf(move).plan().plannedMs() != Tenure.AT_ONCE
                 || isUrgent(move.step().from());
@@ -260,12 +239,12 @@ public final class Mover {
                 .containsAll(move.step().bins());
     }
 
-    private void start(Move move, double weight, boolean isDue) {
+    private void start(Move move, boolean isCopied, boolean isDue) {
         move.start();
         if (isDue) {
-            allowCommit(move);
+            move.allowCommit();
         }
-        spacer.pass(move.step().to().worker(), weight);
+        budget.payForCopy(move.step(), isCopied);
         active.add(move);
         stirred++;
     }
@@ -274,14 +253,14 @@ public final class Mover {
     public List<Lane> advance(boolean mayEvict) {
         List<Lane> ended = new ArrayList<>();
         copying.clear();
-        Map<Route, Integer> handed = new HashMap<>();
-        active.forEach(move -> handed.merge(new Route(move.step()), handedBins(move), Integer::sum));
+        countUnderWay();
         for (Move move : active) {
             if (move.lane().isSettled() && !move.isResting()) {
-                Route route = new Route(move.step());
-                int others = handed.getOrDefault(route, 0) - handedBins(move);
-                move.advance(mayEvict, others < MOST_HANDED_BINS, active);
-                handed.put(route, others + handedBins(move));
+                boolean wasAssigned = move.phase() == Move.Phase.ASSIGNED;
+                move.advance(mayEvict, budget.handoffWaitsFor(move.step(), isHurried(move)), active);
+                if (!wasAssigned && move.phase() == Move.Phase.ASSIGNED) {
+                    budget.payForHandoff(move.step());
+                }
             }
             if (move.phase() == Move.Phase.ENDED) {
                 record(move);
@@ -329,12 +308,6 @@ public final class Mover {
                         move.lacksCapacity() && move.step().to().worker().equals(worker));
     }
 
-    private static int handedBins(Move move) {
-        return move.phase() == Move.Phase.ASSIGNED && move.phaseMs() < HANDOFF_PATIENCE_MS
-                ? move.step().bins().size()
-                : 0;
-    }
-
     private void record(Move move) {
         ledger.decide(new ClusterRecord.StepEnded(move.planId(), move.index(), requireNonNull(move.outcome())));
     }
@@ -353,11 +326,11 @@ public final class Mover {
 
     /// The bins of a lane whose steps would start from a checkpoint that is too old.
     public BinSet awaitingCheckpoints(LaneId lane) {
-        return checkpointWaits.bins(lane);
+        return uncheckpointed.getOrDefault(lane, BinSet.EMPTY);
     }
 
     public long workerBytesPerSecond(String worker) {
-        return pacer.bytesPerSecond(worker, copying.size());
+        return budget.bytesPerSecond(worker, copying.size());
     }
 
     /// A worker's rate is shared by those of its threads that are copying.

@@ -2,8 +2,8 @@ package dev.tidewater.core.coordinator.placement;
 
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.lanes.LongReplay;
-import dev.tidewater.core.coordinator.load.CopySpacer;
 import dev.tidewater.core.coordinator.load.Loads;
+import dev.tidewater.core.coordinator.load.MoveBudget;
 import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
@@ -47,13 +47,13 @@ public final class Followers {
     private final Map<LaneId, Long> lackingSinceMs = new HashMap<>();
 
     /// @param standbys how many each bin is to have
-    public Followers(int standbys, Roster roster, Loads loads, CopySpacer spacer, StoreHealth store, Clock clock) {
+    public Followers(int standbys, Roster roster, Loads loads, MoveBudget budget, StoreHealth store, Clock clock) {
         this.standbys = standbys;
         this.roster = roster;
         this.store = store;
         this.clock = clock;
         this.room = new StandbyRoom(roster, loads);
-        this.placer = new StandbyPlacer(room, loads, spacer);
+        this.placer = new StandbyPlacer(room, loads, budget);
     }
 
     /// To be called once a second.

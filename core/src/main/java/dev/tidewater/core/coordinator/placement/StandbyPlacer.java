@@ -1,12 +1,11 @@
 package dev.tidewater.core.coordinator.placement;
 
 import dev.tidewater.core.coordinator.lanes.Lane;
-import dev.tidewater.core.coordinator.load.CopySpacer;
 import dev.tidewater.core.coordinator.load.Loads;
+import dev.tidewater.core.coordinator.load.MoveBudget;
 import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.model.BinSet;
-import dev.tidewater.core.plan.Pacer;
 import dev.tidewater.core.plan.Step;
 import java.util.Comparator;
 import java.util.List;
@@ -21,12 +20,12 @@ final class StandbyPlacer {
 
     private final StandbyRoom room;
     private final Loads loads;
-    private final CopySpacer spacer;
+    private final MoveBudget budget;
 
-    StandbyPlacer(StandbyRoom room, Loads loads, CopySpacer spacer) {
+    StandbyPlacer(StandbyRoom room, Loads loads, MoveBudget budget) {
         this.room = room;
         this.loads = loads;
-        this.spacer = spacer;
+        this.budget = budget;
     }
 
     /// Returns whether a standby has to wait for the pace.
@@ -56,10 +55,10 @@ final class StandbyPlacer {
             boolean isFree =
                     standby.followed(lane.id()).ready().containsAll(moving.getOrDefault(standby.id(), BinSet.EMPTY));
             BinSet piece = isFree ? pieceOf(lane, wanted, left, standby) : BinSet.EMPTY;
-            if (!piece.isEmpty() && !spacer.admits(standby.worker())) {
+            if (!piece.isEmpty() && budget.copyWaitsFor(standby.worker(), false) != null) {
                 isHeldBack = true;
             } else if (!piece.isEmpty()) {
-                spacer.pass(standby.worker(), Pacer.SMALL_STEP);
+                budget.payForStandbys(standby.worker());
                 room.onAdded(standby, loads.bytes(lane.id(), piece));
                 lane.follow(count.add(piece, standby), standby);
             }

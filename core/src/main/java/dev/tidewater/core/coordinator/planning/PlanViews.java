@@ -1,6 +1,7 @@
 package dev.tidewater.core.coordinator.planning;
 
 import dev.tidewater.core.coordinator.cluster.StoredPlan;
+import dev.tidewater.core.coordinator.load.MoveBudget;
 import dev.tidewater.core.coordinator.moves.Move;
 import dev.tidewater.core.coordinator.moves.Mover;
 import dev.tidewater.core.coordinator.view.MoveView;
@@ -9,7 +10,6 @@ import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.plan.Pacer;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Step;
 import java.util.List;
@@ -22,12 +22,12 @@ import org.jspecify.annotations.Nullable;
 public final class PlanViews {
     private final Layout layout;
     private final Mover mover;
-    private final Pacer pacer;
+    private final MoveBudget budget;
 
-    public PlanViews(Layout layout, Mover mover, Pacer pacer) {
+    public PlanViews(Layout layout, Mover mover, MoveBudget budget) {
         this.layout = layout;
         this.mover = mover;
-        this.pacer = pacer;
+        this.budget = budget;
     }
 
     PlanView preview(Plan plan, long startAtMs, String id) {
@@ -63,7 +63,7 @@ public final class PlanViews {
                 bytes,
                 plan.steps().stream().mapToLong(Step::copyBytes).sum(),
                 bytes - pending.stream().mapToLong(Step::bytes).sum(),
-                Math.max(pacer.expectedMs(pending), mover.handoffsMs(pending)),
+                budget.expectedMs(pending),
                 pending.size(),
                 completed,
                 stored.outcomes().size() - completed,

@@ -1,9 +1,9 @@
 package dev.tidewater.core.worker.report;
 
+import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.plan.Pacer;
 import dev.tidewater.core.worker.cursor.Cursor;
 import dev.tidewater.core.worker.lane.LaneWorker;
 import java.util.HashMap;
@@ -59,7 +59,7 @@ final class LagMeter {
                 && Objects.equals(reportedDueMs.put(lane.id, dueMs), dueMs)
                 && dueMs < cursor.timeMs()
                 && wholeMs < Cursor.CROWD_WAIT_MS;
-        return new Lag(unreadMs > Pacer.LAGGING_MS && !isInCrowd ? wholeMs : 0, wholeMs);
+        return new Lag(unreadMs > WorkerMessage.Load.LAGGING_MS && !isInCrowd ? wholeMs : 0, wholeMs);
     }
 
     private static Lag own(long lagMs) {

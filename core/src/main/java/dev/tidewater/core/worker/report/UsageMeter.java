@@ -5,8 +5,8 @@ import dev.tidewater.core.message.Account;
 import dev.tidewater.core.message.Bottleneck;
 import dev.tidewater.core.message.StageWait;
 import dev.tidewater.core.message.Usage;
+import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.plan.Pacer;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.cursor.Cursor;
 import dev.tidewater.core.worker.holding.Holding;
@@ -25,15 +25,13 @@ public final class UsageMeter {
     private static final int SAMPLES = 256;
 
     private static final int LEAST_LANE_SAMPLES = 8;
-    /// Latencies keep so many leading bits, and so are at most an eighth too high.
-    private static final int LATENCY_BITS = 4;
 
     private record Taken(int stage, Profiler.Sample sample) {}
 
     private final WriterContext context;
     private final List<LaneWorker> lanes = new ArrayList<>();
     private final Map<Integer, StageMeter> stages = new TreeMap<>();
-    private final Map<String, RecentSums<Long>> sinks = new TreeMap<>();
+    private final Map<String, SinkMeter> sinks = new TreeMap<>();
     private final RecentSums<Long> periodsMs = new RecentSums<>();
     private final List<SinkProbe> probes = new ArrayList<>();
     private StageWait backlogCause = StageWait.PROCESSOR;
@@ -62,10 +60,8 @@ public final class UsageMeter {
     void takeAcknowledged() {
         for (int i = 0; i < probes.size(); i++) {
             for (SinkProbe.Sent sent; (sent = probes.get(i).poll()) != null; ) {
-                long ms = Math.max(0, context.presentMs() - sent.timeMs());
-                long step = Math.max(1, Long.highestOneBit(ms) >> (LATENCY_BITS - 1));
-                sinks.computeIfAbsent(probes.get(i).topic, _ -> new RecentSums<>())
-                        .add(Math.ceilDiv(ms, step) * step, sent.weight());
+                sinks.computeIfAbsent(probes.get(i).topic, _ -> new SinkMeter())
+                        .onAcknowledged(sent, context.presentMs());
             }
         }
     }
@@ -95,7 +91,7 @@ public final class UsageMeter {
             return StageWait.OUTPUT;
         }
         if (lane.stage.kind() == Stage.Kind.BRIDGE) {
-            return lane.bridgeLagMs() > Pacer.LAGGING_MS ? backlogCause : null;
+            return lane.bridgeLagMs() > WorkerMessage.Load.LAGGING_MS ? backlogCause : null;
         }
         if (cursor.isBehind() || !cursor.isSettled()) {
             return backlogCause;
@@ -103,7 +99,7 @@ public final class UsageMeter {
         if (cursor.nextDueMs() > presentMs) {
             return null;
         }
-        if (cursor.behindMs() > Pacer.LAGGING_MS) {
+        if (cursor.behindMs() > WorkerMessage.Load.LAGGING_MS) {
             return backlogCause;
         }
         if (lane.stage.kind() == Stage.Kind.EXCHANGE) {
@@ -128,12 +124,7 @@ public final class UsageMeter {
         double seconds = periodsMs.total() / 1e3;
         stages.values().removeIf(stage -> !stage.endPeriod());
         Map<String, Usage.SinkUsage> bySink = new TreeMap<>();
-        sinks.forEach((topic, latencies) -> {
-            latencies.endPeriod();
-            Map<Long, Float> rates = new TreeMap<>();
-            latencies.all().forEach((ms, sum) -> rates.put(ms, (float) (sum.amount() / seconds)));
-            bySink.put(topic, new Usage.SinkUsage(rates));
-        });
+        sinks.forEach((topic, sink) -> bySink.put(topic, sink.report(seconds)));
         return new Usage(
                 counts,
                 stages.entrySet().stream()

@@ -1,0 +1,58 @@
+package dev.tidewater.core.worker.report;
+
+import dev.tidewater.core.message.Closing;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/// Finds a sink's [Closing] among its sampled records. A job's own code may say when its windows close or its timers
+/// fire, so its graph does not tell.
+final class ClosingMeter {
+    /// So many samples of one logical time, within one report, are a burst.
+    private static final int LEAST_SAMPLES = 16;
+    /// A shorter burst is not worth keeping out of.
+    private static final long LEAST_MS = 50;
+
+    private static final int KEPT_BURSTS = 256;
+
+    private record Burst(long timeMs, int samples, long records, long lastsMs) {
+        Burst plus(Burst more) {
+            return new Burst(timeMs, samples + more.samples, records + more.records, Math.max(lastsMs, more.lastsMs));
+        }
+    }
+
+    private final NavigableMap<Long, Burst> bursts = new TreeMap<>();
+
+    /// Takes in a sample that stands for so many records.
+    void add(long timeMs, long records, long latencyMs) {
+        bursts.merge(timeMs, new Burst(timeMs, 1, records, latencyMs), Burst::plus);
+    }
+
+    /// Ends a report's period. Late windows close in small bursts of their own, so only the large ones count. Their
+    /// measure is the second largest, since the largest may have followed a backlog.
+    @Nullable
+    Closing take() {
+        bursts.values().removeIf(burst -> burst.samples() < LEAST_SAMPLES);
+        while (bursts.size() > KEPT_BURSTS) {
+            bursts.pollFirstEntry();
+        }
+        if (bursts.size() < 2) {
+            return null;
+        }
+        long usual = bursts.values().stream()
+                .map(Burst::records)
+                .sorted(Comparator.reverseOrder())
+                .toList()
+                .get(1);
+        List<Burst> large = bursts.reversed().values().stream()
+                .filter(burst -> burst.records() >= usual / 2)
+                .limit(2)
+                .toList();
+        Burst last = large.getFirst();
+        Burst before = large.getLast();
+        long lastsMs = Math.max(last.lastsMs(), before.lastsMs());
+        return lastsMs < LEAST_MS ? null : new Closing(last.timeMs(), last.timeMs() - before.timeMs(), lastsMs);
+    }
+}
