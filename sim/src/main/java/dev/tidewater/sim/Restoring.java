@@ -10,18 +10,24 @@ import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node.Source;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.coordinator.Coordinator;
+import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Topic;
+import dev.tidewater.core.resize.Pause;
+import dev.tidewater.core.resize.ResizeRun;
+import dev.tidewater.core.resize.Sizes;
 import dev.tidewater.core.savepoint.SavedStage;
 import dev.tidewater.core.savepoint.SavepointRun;
 import dev.tidewater.core.savepoint.Succession;
 import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Janitor;
 import dev.tidewater.sim.cluster.Node;
+import dev.tidewater.sim.cluster.Resizer;
 import dev.tidewater.sim.cluster.World;
 import dev.tidewater.sim.fault.Archivist;
 import dev.tidewater.sim.fault.Fault;
@@ -54,6 +60,7 @@ import org.jspecify.annotations.Nullable;
 
 /// A run in which a job is stopped at a savepoint and started from it in another layout, several times, under faults
 /// and while producers go on. The last savepoint may be a live one, from which a second job fills new sinks.
+/// In other runs the job is resized instead, and perhaps restored in between.
 public final class Restoring {
     private static final long LIMIT_NS = 200 * SECOND;
     private static final String NEW_SINKS = "again-";
@@ -70,6 +77,8 @@ public final class Restoring {
     private final Scenario scenario;
     private final Traffic traffic;
     private final Graph graph;
+    private final boolean resizes;
+    private final boolean placesKeys;
     private final Scheduler scheduler;
     private final Dice dice;
     private final SuccessorsAnswerAsOne answers;
@@ -80,6 +89,9 @@ public final class Restoring {
     private boolean isProducing = true;
     private long items;
 
+    /// How many partitions of the sources the producers know of.
+    private int partitions;
+
     public Restoring(long seed, @Nullable PrintStream trace) {
         this(seed % 3 == 0 ? Scenario.drawForOperators(seed) : Scenario.drawPlain(seed), trace);
     }
@@ -87,7 +99,10 @@ public final class Restoring {
     Restoring(Scenario scenario, @Nullable PrintStream trace) {
         this.scenario = scenario;
         this.traffic = (Traffic) scenario.workload();
-        this.graph = Editions.dated(Editions.declaring(traffic.layout().graph(), Partitioning.ANY))
+        this.resizes = resizesFor(scenario.seed());
+        this.placesKeys = resizes && scenario.seed() % 4 == 0;
+        this.graph = Editions.dated(
+                        Editions.declaring(traffic.layout().graph(), placesKeys ? Partitioning.JAVA : Partitioning.ANY))
                 .under(Rules.NEWEST);
         this.scheduler = new Scheduler(trace);
         this.dice = new Dice(~scenario.seed());
@@ -97,10 +112,16 @@ public final class Restoring {
                 drawSpec(
                         traffic.layout().spec().lanes(), traffic.layout().spec().startOffsets()));
         this.world = World.of(first, scenario.setup().withRealState(), scheduler, dice.split());
+        this.partitions = first.spec().lanes();
     }
 
     public static boolean isFor(long seed) {
         return seed % 50 == 21;
+    }
+
+    /// Whether a seed has a run with resizes, beside its usual one.
+    public static boolean resizesFor(long seed) {
+        return seed % 50 == 46;
     }
 
     /// Returns how many items of state were restored.
@@ -108,8 +129,8 @@ public final class Restoring {
         answers.watchSinks(world.layout(), world.brokers());
         produce();
         scheduler.every(dice.scale(40, 300) * MS, this::produce);
-        for (int left = dice.between(1, 2); left > 0; left--) {
-            Cluster stopped = suffer(world);
+        for (int left = placesKeys ? 0 : dice.between(1, 2) - (resizes ? 1 : 0); left > 0; left--) {
+            Cluster stopped = resized(suffer(world));
             Savepoint last = save(stopped, true);
             scheduler.runFor(dice.scale(1, 5_000) * MS);
             stopped.nodes().forEach(Node::kill);
@@ -118,17 +139,18 @@ public final class Restoring {
                     graph,
                     world.layout().spec().lanes() + dice.oneOf(0, 0, 1, 1, 3, 8),
                     world.layout().spec().incarnation() + 1);
+            partitions = world.layout().spec().lanes();
         }
         List<Cluster> running = new ArrayList<>();
         Supplier<Optional<String>> difference = answers::difference;
-        if (dice.chance(0.3)) {
+        if (!resizes && dice.chance(0.3)) {
             running.add(new Cluster(world));
             Savepoint live = save(running.getFirst(), false);
             running.add(suffer(restore(live, Editions.beside(graph, "beside", NEW_SINKS), dice.between(1, 4), 1)));
             difference = () -> answers.difference()
                     .or(() -> answers.difference(NEW_SINKS, live.job().timeMs()));
         } else {
-            running.add(suffer(world));
+            running.add(resized(suffer(world)));
         }
         isProducing = false;
         answers.endInput();
@@ -155,22 +177,26 @@ public final class Restoring {
             if (stage.kind() == Stage.Kind.SOURCE && isProducing) {
                 String topic = SavedStage.nameOf(layout, stage);
                 List<Long> bridged = layout.spec().startOffsets().get(topic);
-                List<SimPartition> partitions = IntStream.range(0, bridged == null ? stage.lanes() : bridged.size())
+                List<SimPartition> known = IntStream.range(0, bridged == null ? partitions : bridged.size())
                         .mapToObj(index -> world.brokers().partition(new Partition(topic, index)))
                         .toList();
                 for (int left = dice.below(3); left > 0; left--) {
-                    produce(stage, dice.pick(partitions), bridged != null && dice.chance(0.3));
+                    produce(stage, dice.pick(known), bridged != null && dice.chance(0.3));
                 }
             }
         }
     }
 
-    private void produce(Stage stage, SimPartition partition, boolean isAhead) {
+    private void produce(Stage stage, SimPartition any, boolean isAhead) {
         byte[] key = switch (dice.below(12)) {
             case 0 -> null;
             case 1 -> new byte[] {(byte) 0xff, (byte) dice.below(4)};
             default -> ("k" + dice.below(10 + traffic.keys())).getBytes(UTF_8);
         };
+        SimPartition partition = placesKeys && key != null && any.name().topic().equals(stage.topic())
+                ? world.brokers()
+                        .partition(stage.partition((KeyHash.of(key, 0, key.length) & Integer.MAX_VALUE) % partitions))
+                : any;
         byte[] value = traffic.values().next(dice, scheduler.wallMs());
         Stored.Payload payload = new Stored.Payload(key, value, RecordsJob.headersOf(graph, value));
         if (isAhead) {
@@ -184,17 +210,77 @@ public final class Restoring {
     private Cluster suffer(World job) {
         Cluster cluster = new Cluster(job);
         Janitor.employ(cluster, _ -> {});
-        Nemesis nemesis = new Nemesis(
+        strike(List.of(nemesisOf(cluster)));
+        return cluster;
+    }
+
+    private Nemesis nemesisOf(Cluster cluster) {
+        World job = cluster.world();
+        return new Nemesis(
                 cluster,
                 new Ledgers(job.layout(), job.brokers(), scheduler),
                 scenario.faults().stream()
                         .filter(fault -> !LEFT_OUT.contains(fault) && !Sleeps.KINDS.contains(fault))
                         .toList());
+    }
+
+    private void strike(List<Nemesis> all) {
         long durationNs = dice.scale(100, 6_000) * MS;
-        nemesis.start(durationNs);
+        all.forEach(nemesis -> nemesis.start(durationNs));
         scheduler.runFor(durationNs);
-        nemesis.relent();
-        return cluster;
+        all.forEach(Nemesis::relent);
+    }
+
+    private Cluster resized(Cluster first) {
+        Cluster job = first;
+        for (int left = resizes ? dice.between(1, 2) : 0; left > 0; left--) {
+            JobSpec spec = world.layout().spec();
+            int lanes = spec.lanes() * (spec.lanes() > 4 ? 1 : dice.between(1, 3));
+            int exchangeLanes = spec.exchangeLanes() * dice.oneOf(1, 1, 2);
+            job = resize(
+                    job,
+                    new Sizes(lanes, lanes * dice.oneOf(1, 2, 5), exchangeLanes, spec.exchangeBins() + exchangeLanes));
+        }
+        return job;
+    }
+
+    /// Faults come in bursts, of which one is aimed at the takeover. The operator may cancel, and then asks again.
+    private Cluster resize(Cluster former, Sizes sizes) {
+        List<Nemesis> both = new ArrayList<>(List.of(nemesisOf(former)));
+        Resizer resizer = new Resizer(former, successor -> {
+            Janitor.employ(successor, _ -> {});
+            both.subList(1, both.size()).clear();
+            both.add(nemesisOf(successor));
+        });
+        long calmNs = scheduler.nowNs() + dice.between(0, 45) * SECOND;
+        await(() -> {
+            Archivist.doChores(former);
+            boolean isWild = scheduler.nowNs() < calmNs;
+            boolean cancels = isWild && dice.chance(0.01);
+            former.leaders()
+                    .forEach(node -> node.run(leader -> {
+                        try {
+                            var _ = cancels
+                                    ? leader.resizes().cancel()
+                                    : leader.resizes().begin(sizes);
+                        } catch (RefusedException _) {
+                            // It is asked again.
+                        }
+                    }));
+            Coordinator leader = former.leader();
+            ResizeRun run = leader == null ? null : leader.resizes().view();
+            Pause pause = run == null ? null : run.pause();
+            boolean isNear = pause != null && !pause.isRehearsal() && pause.wallMs() - scheduler.wallMs() < 500;
+            if (isWild && dice.chance(isNear ? 0.7 : 0.05)) {
+                strike(List.copyOf(both));
+            }
+            return resizer.result().isPresent() ? Optional.empty() : Optional.of("the resize is " + run);
+        });
+        Cluster job = resizer.result().orElseThrow();
+        world = job.world();
+        scheduler.after(dice.scale(1, 8_000) * MS, () -> partitions = Math.max(partitions, sizes.lanes()));
+        strike(List.of(both.getLast()));
+        return job;
     }
 
     /// A worker is away at the savepoint's time in some runs, so that other lanes read far ahead of it.
@@ -209,9 +295,12 @@ public final class Restoring {
                 return Optional.of("there is no leader");
             }
             SavepointRun run = leader.savepoints().view().runs().reversed().stream()
+                    .filter(each -> each.url().equals(url))
                     .findFirst()
                     .orElse(null);
-            if (run == null && leader.status().running()) {
+            if (run == null
+                    && leader.status().running()
+                    && leader.resizes().view().state() == ResizeRun.State.DONE) {
                 cluster.leaders().getFirst().run(coordinator -> {
                     var _ = coordinator.savepoints().take(url, stops, 0);
                 });
@@ -261,8 +350,9 @@ public final class Restoring {
                 List.of(),
                 List.of(),
                 Restoration.Inheritance.NONE);
-        World restored =
-                world.restored(new Layout(next, drawSpec(lanes, bridged).restoredBy(start)), savepoint, succession);
+        Layout layout = new Layout(next, drawSpec(lanes, bridged).restoredBy(start));
+        World restored = world.restored(layout, savepoint, succession);
+        answers.onRestore();
         answers.watchSinks(restored.layout(), restored.brokers());
         items += savepoint.job().items();
         return restored;

@@ -66,6 +66,9 @@ public final class Seeds {
         if (seed % 23 == 9) {
             playRecords(seed, trace);
         }
+        if (Restoring.resizesFor(seed)) {
+            var _ = new Restoring(seed, trace).run();
+        }
         if (Restoring.isFor(seed)) {
             var _ = new Restoring(seed, trace).run();
             return Tally.NONE;

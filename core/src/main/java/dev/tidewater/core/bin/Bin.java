@@ -143,12 +143,7 @@ public final class Bin implements AutoCloseable {
             head.putVarint(produced[channel]);
             head.putInt(digests[channel]);
         }
-        head.putVarint(forwarded.size());
-        forwarded.forEach((lane, offset) -> {
-            head.putVarint(lane.stage());
-            head.putVarint(lane.index());
-            head.putVarint(offset);
-        });
+        StoredBin.writeForwarded(head, forwarded);
         Consumer<ByteWriter> future =
                 windows.isEmpty() ? agenda.capture() : windows.capture().andThen(agenda.capture());
         return () -> {

@@ -4,10 +4,12 @@ import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.graph.FixedWindows;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.savepoint.BinCounts;
 import dev.tidewater.core.savepoint.Item;
 import dev.tidewater.core.wire.Origin;
 import java.io.IOException;
@@ -18,6 +20,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 /// Turns a savepoint's items into the stored form of one stage's bins, as the reverse of an [ItemTranslator]. A window
@@ -38,16 +41,21 @@ public final class BinAssembler {
 
     private record Entry(long timeMs, Slice bytes) {}
 
+    private final Layout layout;
     private final Stage stage;
 
     private final Set<String> dropped;
     private final Map<String, Operator> operators = new HashMap<>();
     private final Map<Integer, List<Agenda.Page>> pages = new HashMap<>();
 
+    /// By lane, the last copy that it has had from each origin.
+    private final Map<Integer, Map<LaneId, Long>> forwarded = new HashMap<>();
+
     private final AtomicLong waitingThroughMs = new AtomicLong(-1);
 
     /// It leaves out what is `dropped`; see [Item#isAmong].
     public BinAssembler(Layout layout, Stage stage, Set<String> dropped) {
+        this.layout = layout;
         this.stage = stage;
 
         this.dropped = dropped;
@@ -56,17 +64,41 @@ public final class BinAssembler {
                 Map<String, Integer> states = new HashMap<>();
                 keyed.function()
                         .states()
-                        .forEach(state -> states.put(state.name(), CellNames.stateNumber(keyed.name(), state.name())));
-                operators.put(keyed.name(), new Operator(keyed.id(), states, keyed.function() instanceof FixedWindows));
+                        .forEach(
+                                state -> states.put(state.name(), CellNames.stateNumber(layout.graph(), keyed, state)));
+                operators.put(
+                        keyed.name(),
+                        new Operator(layout.graph().numberOf(keyed), states, keyed.function() instanceof FixedWindows));
             }
         }
+    }
+
+    /// Has the bins of a resized job drop the copies that one bin of a former lane had taken. Copies reach a lane in
+    /// their order, so the last of any bin holds for all.
+    public void inherit(int formerLane, int formerLanes, BinCounts counts) {
+        counts.copied().forEach((partition, offset) -> {
+            LaneId origin = new LaneId(copyingStage(), partition);
+            for (int lane = formerLane; lane < stage.lanes(); lane += formerLanes) {
+                forwarded.computeIfAbsent(lane, _ -> new TreeMap<>()).merge(origin, offset, Math::max);
+            }
+        });
+    }
+
+    private int copyingStage() {
+        return layout.stages().stream()
+                .filter(each -> each.kind() == Stage.Kind.BRIDGE
+                        && each.channels().contains(new Channel.Forward(stage.index())))
+                .findAny()
+                .orElse(stage)
+                .index();
     }
 
     /// What a bin has beside its cells, once every intake has been flushed.
     public synchronized byte[] extraOf(int bin) {
         ByteWriter out = new ByteWriter();
         List<Agenda.Page> index = pages.getOrDefault(bin, List.of());
-        StoredBin.writeUnused(out, stage.channels().size());
+        StoredBin.writeUnused(
+                out, stage.channels().size(), forwarded.getOrDefault(bin / stage.binsPerLane(), Map.of()));
         Agenda.writePages(out, index.size(), index);
         return out.toArray();
     }
@@ -151,8 +183,12 @@ public final class BinAssembler {
         private void addWaiting(int bin, Item.Waiting waiting) throws IOException {
 
             ByteWriter cause = new ByteWriter();
-            Entries.writeOriginalsCause(
-                    cause, stage, new Origin(new LaneId(stage.index(), waiting.partition()), waiting.offset()));
+            LaneId from = new LaneId(stage.index(), waiting.partition());
+            if (layout.spec().resizing() != null && layout.goesByStamps(stage)) {
+                Entries.writeEventCause(cause, from, waiting.offset());
+            } else {
+                Entries.writeOriginalsCause(cause, stage, new Origin(from, waiting.offset()));
+            }
             Entries.writeRecord(scratch, new Slice().set(cause), waiting.key(), waiting.value(), waiting.envelope());
             addEntry(bin, waiting.timeMs());
             waitingThroughMs.accumulateAndGet(waiting.timeMs(), Math::max);

@@ -23,6 +23,7 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.RejectReason;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Topic;
+import dev.tidewater.core.resize.Splice;
 import dev.tidewater.core.savepoint.SaveOrder;
 import dev.tidewater.core.state.Prefetcher;
 import dev.tidewater.core.table.TableCache;
@@ -55,6 +56,8 @@ public final class BinRunner {
     private final int forwardChannel;
     private final Stage home;
     private final Strays strays;
+    private final Splice splice;
+    private final boolean isResized;
     private final FormerRecords formerRecords;
     private final boolean hasSourceTime;
 
@@ -82,15 +85,19 @@ public final class BinRunner {
         this.programs = new Programs(layout, stage, lane.index());
         this.step = programs.step;
         this.signer = signer;
-        this.committer = new Committer(layout, lane, programs);
+        this.splice = new Splice(layout, lane);
+        this.isResized = layout.spec().resizing() != null && stage.kind() == Stage.Kind.SOURCE;
+        this.committer = new Committer(layout, lane, programs, splice);
         this.dueRunner = new DueRunner(stage.index(), programs, committer);
         this.home = layout.stage(layout.stageOf(stage.root()));
         this.forwardChannel = stage.channels().indexOf(new Channel.Forward(home.index()));
-        this.strays = new Strays(layout, lane, programs);
+        this.strays = new Strays(layout, lane, programs, splice);
         this.formerRecords = new FormerRecords(layout, lane);
 
-        this.eventCause = out -> Entries.writeEventCause(out, lane, committer.offset);
-        this.arrivalCause = out -> Entries.writeArrivalCause(out, lane, committer.offset);
+        this.eventCause = out ->
+                Entries.writeEventCause(out, splice.laneAt(committer.offset), Splice.inPartition(committer.offset));
+        this.arrivalCause = out ->
+                Entries.writeArrivalCause(out, splice.laneAt(committer.offset), Splice.inPartition(committer.offset));
         this.hasSourceTime = layout.hasSourceTime(stage);
         setFormat(layout.spec().format());
     }
@@ -129,6 +136,10 @@ public final class BinRunner {
 
     public Strays strays() {
         return strays;
+    }
+
+    public Splice splice() {
+        return splice;
     }
 
     public boolean hasVersion(int number) {
@@ -179,6 +190,9 @@ public final class BinRunner {
     public boolean apply(Bin bin, int number, LogRecord record, long timeMs) {
         committer.offset = record.offset();
         hasKeptLast = false;
+        if (isResized && isAnotherLanes(record)) {
+            return true;
+        }
         Slice key = record.key();
         if (isKeyless(key)) {
             rejectKeyless(bin, record, timeMs);
@@ -192,6 +206,16 @@ public final class BinRunner {
             return event(bin, record, timeMs, false);
         }
         return true;
+    }
+
+    /// Whether a resize has left a record to another lane. That is also so for a copy which any earlier layout has sent
+    /// late, since its successor makes it again.
+    private boolean isAnotherLanes(LogRecord record) {
+        if (isAtHome(record)) {
+            return false;
+        }
+        return (splice.isBefore(record.offset()) && !splice.keepsHouseFor(record))
+                || (!isKeyless(record.key()) && originOf(record) != null);
     }
 
     /// Whether a record other than a control record is misplaced, or the copy of one that was, from the fourth rules
@@ -227,7 +251,7 @@ public final class BinRunner {
     /// Like [#apply], in a source's lane that waits. A misplaced record is forwarded at once, or lanes would wait for
     /// each other. An event is kept until the lane reaches its time, which is `stampMs` unless it is a copy.
     public boolean applyOrKeep(Bin bin, int number, LogRecord record, long timeMs, long stampMs) {
-        if (isKeyless(record.key())) {
+        if (isKeyless(record.key()) || (isResized && isAnotherLanes(record))) {
             return apply(bin, number, record, timeMs);
         }
         committer.offset = record.offset();
@@ -239,7 +263,9 @@ public final class BinRunner {
             return forward(bin, record, timeMs, stampMs);
         }
         Origin copied = originOf(record);
-        Origin place = copied != null ? copied : new Origin(lane, record.offset(), stampMs);
+        Origin place = copied != null
+                ? copied
+                : new Origin(splice.laneAt(record.offset()), Splice.inPartition(record.offset()), stampMs);
         // The lane can have come that far only before it began to wait.
         if (place.timeMs() <= timeMs || sizeOf(record) > Graph.MAX_RECORD_BYTES) {
             return event(bin, record, timeMs, false);
@@ -449,7 +475,7 @@ public final class BinRunner {
     /// upgrade at different times. This lane has not waited for such a copy, which therefore cannot count at its
     /// own time.
     private @Nullable String refusalOf(LogRecord record, @Nullable Origin origin, long timeMs) {
-        if (origin != null && origin.timeMs() != 0 && strays.areRejectedAt(timeMs)) {
+        if (origin != null && origin.timeMs() != 0 && strays.areRejectedAt(record.offset(), timeMs)) {
             step.blame(RejectReason.MISPLACED);
             return strays.reject(origin.lane(), Rewinds.plainOffset(origin.offset()), lane, timeMs);
         }
@@ -544,7 +570,7 @@ public final class BinRunner {
     /// @param ownMs the time that the copy is to count at, or 0 for that of its arrival
     private boolean forward(Bin bin, LogRecord record, long timeMs, long ownMs) {
         long stampMs = Math.max(timeMs, ownMs);
-        if (strays.areRejectedAt(stampMs)) {
+        if (strays.areRejectedAt(record.offset(), stampMs)) {
             committer.reject(
                     bin,
                     timeMs,
@@ -573,7 +599,7 @@ public final class BinRunner {
         long ownMs = rulesAt(stampMs) >= Rules.FOURTH ? stampMs : 0;
         if (isKeyless(record.key())
                 || isAtHome(record)
-                || strays.areRejectedAt(stampMs)
+                || strays.areRejectedAt(record.offset(), stampMs)
                 || (isForeignCopy(record) && rejectsForeignCopy(record, Math.max(Rules.FOURTH, rulesAt(stampMs))))) {
             return true;
         }

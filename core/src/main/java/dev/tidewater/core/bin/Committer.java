@@ -15,6 +15,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.RejectReason;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.resize.Splice;
 import dev.tidewater.core.wire.ByteReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ final class Committer {
     private final Stage stage;
     private final Programs programs;
     private final Step step;
+    private final Splice splice;
     private final boolean isOfFirstFormat;
     /// How many of the first channels are sinks, whose records have their input's key.
     private final int sinks;
@@ -47,7 +49,8 @@ final class Committer {
     private final Output output = new Output();
     private final ByteWriter prefix = new ByteWriter();
 
-    Committer(Layout layout, LaneId lane, Programs programs) {
+    Committer(Layout layout, LaneId lane, Programs programs, Splice splice) {
+        this.splice = splice;
         this.layout = layout;
         this.lane = lane;
         this.stage = layout.stage(lane.stage());
@@ -223,10 +226,10 @@ final class Committer {
         output.channel = channel;
         output.timeMs = timeMs;
         output.offset = offset;
-        if (kept == null) {
-            bin.produce(output, hashOfOutput(keyHash));
-        } else {
+        if (kept != null) {
             output.writeContent(kept);
+        } else if (!splice.isSilentAt(timeMs) || stage.channels().get(channel) instanceof Channel.Exchange) {
+            bin.produce(output, hashOfOutput(keyHash));
         }
     }
 

@@ -55,9 +55,15 @@ final class Entries {
 
     /// The partition and offset that [#writeOriginalsCause] wrote.
     static Origin originalOf(Slice cause, Stage home) {
+        Origin event = eventOf(cause);
+        return new Origin(new LaneId(event.lane().stage(), event.lane().index() - home.lanes()), event.offset());
+    }
+
+    /// The lane and offset that [#writeEventCause] wrote.
+    static Origin eventOf(Slice cause) {
         ByteReader fields = new ByteReader().reset(cause);
         var _ = fields.getByte();
-        return new Origin(new LaneId(fields.getInt(), fields.getInt() - home.lanes()), fields.getLong());
+        return new Origin(new LaneId(fields.getInt(), fields.getInt()), fields.getLong());
     }
 
     /// For one that counts on arrival. It follows those that waited for the same time, in later stages too.

@@ -35,7 +35,9 @@ public final class FormerRecords {
         this.formers = layout.spec().inheritance().formers().stream()
                 .filter(former -> former.topic().equals(stage.topic()))
                 .map(former -> new Former(
-                        new Signer(former.secret()), new LaneId(former.stage(), lane.index()), former.rejectedTo()))
+                        new Signer(former.secret(), former.signedLanes()),
+                        new LaneId(former.stage(), lane.index()),
+                        former.rejectedTo()))
                 .toArray(Former[]::new);
     }
 

@@ -12,6 +12,7 @@ import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.savepoint.BinCounts;
 import dev.tidewater.core.savepoint.Exporter;
 import dev.tidewater.core.savepoint.Item;
+import dev.tidewater.core.savepoint.SaveOrder;
 import dev.tidewater.core.wire.ByteReader;
 import dev.tidewater.core.wire.Origin;
 import java.io.IOException;
@@ -33,6 +34,7 @@ public final class ItemTranslator implements Exporter.Translator {
 
     private final Stage stage;
     private final boolean isBridged;
+    private final boolean keepsForwards;
     private final long cutMs;
     private final Agenda.Taker leftOut;
     /// By the states' numbers.
@@ -45,16 +47,19 @@ public final class ItemTranslator implements Exporter.Translator {
     private final Slice key = new Slice();
     private final Slice rest = new Slice();
 
-    /// For a savepoint as of `cutMs`, with the layout of the version that was in force then.
-    public ItemTranslator(Layout layout, int stage, long cutMs) {
-        this(layout, stage, cutMs, (_, _) -> {});
+    /// For a savepoint, with the layout of the version that was in force at its time.
+    public ItemTranslator(Layout layout, int stage, SaveOrder order) {
+        this(layout, stage, order.timeMs(), order.resizes(), (_, _) -> {});
     }
 
     /// Gives the waiting records that it leaves out to `leftOut`.
-    ItemTranslator(Layout layout, int stage, long cutMs, Agenda.Taker leftOut) {
+    ///
+    /// @param resizes see [SaveOrder#resizes]
+    ItemTranslator(Layout layout, int stage, long cutMs, boolean resizes, Agenda.Taker leftOut) {
         this.leftOut = leftOut;
         this.cutMs = cutMs;
         this.stage = layout.stage(stage);
+        this.keepsForwards = resizes && layout.goesByStamps(this.stage);
         this.isBridged = layout.hasSourceTime(this.stage);
         for (Node node : layout.graph().nodes()) {
             if (node instanceof Node.Keyed keyed && layout.stageOf(node.id()) == stage) {
@@ -105,7 +110,7 @@ public final class ItemTranslator implements Exporter.Translator {
         });
         Map<Integer, Long> copied = new TreeMap<>();
         stored.forwarded().forEach((from, offset) -> {
-            if (from.stage() != stage.index()) {
+            if (from.stage() != stage.index() || keepsForwards) {
                 copied.put(from.index(), Rewinds.plainOffset(offset));
             }
         });
@@ -123,8 +128,8 @@ public final class ItemTranslator implements Exporter.Translator {
             if (operator != null) {
                 out.accept(new Item.Timer(operator, entries.key, timeMs, entries.tag));
             }
-        } else if (isBridged) {
-            Origin original = Entries.originalOf(entries.cause, stage);
+        } else if (isBridged || keepsForwards) {
+            Origin original = isBridged ? Entries.originalOf(entries.cause, stage) : Entries.eventOf(entries.cause);
             out.accept(new Item.Waiting(
                     entries.key,
                     timeMs,

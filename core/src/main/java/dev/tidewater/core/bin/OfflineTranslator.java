@@ -43,6 +43,7 @@ public final class OfflineTranslator implements Exporter.Translator {
                 layout,
                 lane.stage(),
                 laneMs,
+                false,
                 (timeMs, entry) -> records.add(new Kept(timeMs, Slice.of(entry.toArray()))));
     }
 

@@ -47,12 +47,16 @@ final class Programs {
     }
 
     /// Whether a version with this partitioning is in force at some time in a span, which includes its ends.
-    boolean hasWithin(Partitioning partitioning, long fromMs, long toMs) {
+    ///
+    /// @param anyThrough see [dev.tidewater.core.resize.Resizing#anyThrough]
+    boolean hasWithin(Partitioning partitioning, int anyThrough, long fromMs, long toMs) {
         long lastMs = toMs;
         for (Timed version : versions) {
             if (version.fromMs() <= lastMs) {
-                if (version.partitioning() == partitioning || version.fromMs() <= fromMs) {
-                    return version.partitioning() == partitioning;
+                boolean hasIt =
+                        partitioning == (version.number() <= anyThrough ? Partitioning.ANY : version.partitioning());
+                if (hasIt || version.fromMs() <= fromMs) {
+                    return hasIt;
                 }
                 lastMs = version.fromMs() - 1;
             }

@@ -101,14 +101,23 @@ record StoredBin(
         return new StoredBin(produced, digests, forwarded, new ByteReader().reset(rows), in, rejects, counters);
     }
 
-    /// Writes what precedes the agenda of a bin that has no rows, and has produced and been forwarded nothing.
-    static void writeUnused(ByteWriter out, int channels) {
+    /// Writes what precedes the agenda of a bin that has no rows, and has produced nothing.
+    static void writeUnused(ByteWriter out, int channels, Map<LaneId, Long> forwarded) {
         out.putByte(FORMAT);
         for (int channel = 0; channel < channels; channel++) {
             out.putVarint(0);
             out.putInt(0);
         }
-        out.putVarint(0);
+        writeForwarded(out, forwarded);
+    }
+
+    static void writeForwarded(ByteWriter out, Map<LaneId, Long> forwarded) {
+        out.putVarint(forwarded.size());
+        forwarded.forEach((lane, offset) -> {
+            out.putVarint(lane.stage());
+            out.putVarint(lane.index());
+            out.putVarint(offset);
+        });
     }
 
     static ByteReader readerOf(ByteBuffer stored) {

@@ -6,6 +6,9 @@ import dev.tidewater.core.model.Arrivals;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.resize.Resizing;
+import dev.tidewater.core.resize.Splice;
+import org.jspecify.annotations.Nullable;
 
 /// What a lane's versions say about misplaced records, and when it last met one.
 public final class Strays {
@@ -13,12 +16,16 @@ public final class Strays {
     private final Stage stage;
     private final Programs programs;
     private final boolean arePossible;
+    private final Splice splice;
+    private final @Nullable Resizing resizing;
 
     private long placedMs;
     private long forwardedMs;
     private long rejectedMs;
 
-    Strays(Layout layout, LaneId lane, Programs programs) {
+    Strays(Layout layout, LaneId lane, Programs programs, Splice splice) {
+        this.splice = splice;
+        this.resizing = layout.spec().resizing();
         this.lane = lane;
         this.stage = layout.stage(lane.stage());
         this.programs = programs;
@@ -31,13 +38,26 @@ public final class Strays {
     }
 
     /// Whether the source has [Partitioning#ANY] at some time in a span, which includes its ends.
-    public boolean areAwaitedWithin(long fromMs, long toMs) {
-        return programs.hasWithin(Partitioning.ANY, fromMs, toMs);
+    public boolean areAwaitedWithin(long offset, long fromMs, long toMs) {
+        return has(Partitioning.ANY, offset, fromMs, toMs);
     }
 
     /// Whether the source has [Partitioning#JAVA] at a time.
-    public boolean areRejectedAt(long timeMs) {
-        return programs.hasWithin(Partitioning.JAVA, timeMs, timeMs);
+    public boolean areRejectedAt(long offset, long timeMs) {
+        return has(Partitioning.JAVA, offset, timeMs, timeMs);
+    }
+
+    /// A record before the splice is judged as the former layout judged it. With one lane, that waited for nobody.
+    private boolean has(Partitioning partitioning, long offset, long fromMs, long toMs) {
+        if (resizing == null || !arePossible) {
+            return programs.hasWithin(partitioning, 0, fromMs, toMs);
+        }
+        if (!splice.isBefore(offset)) {
+            return programs.hasWithin(partitioning, resizing.anyThrough(), fromMs, toMs);
+        }
+        return resizing.formerLanes() == 1
+                ? partitioning == Partitioning.JAVA
+                : programs.hasWithin(partitioning, resizing.formerAnyThrough(), fromMs, toMs);
     }
 
     /// Whether a step of time leaves the rules under which their copies had no time of their own.

@@ -7,10 +7,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// Leaves all but [#peek] to another reader.
-abstract class ForwardingReader implements LogReader {
-    LogReader records;
+public abstract class ForwardingReader implements LogReader {
+    protected LogReader records;
 
-    ForwardingReader(LogReader records) {
+    protected ForwardingReader(LogReader records) {
         this.records = records;
     }
 

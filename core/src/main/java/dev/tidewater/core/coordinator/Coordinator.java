@@ -15,6 +15,7 @@ import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.coordinator.planning.PlanViews;
 import dev.tidewater.core.coordinator.planning.Schedules;
 import dev.tidewater.core.coordinator.planning.Start;
+import dev.tidewater.core.coordinator.resizing.Resizes;
 import dev.tidewater.core.coordinator.retention.LogbookCheckpoints;
 import dev.tidewater.core.coordinator.retention.PointCatalog;
 import dev.tidewater.core.coordinator.retention.Round;
@@ -44,6 +45,7 @@ import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Moment;
+import dev.tidewater.core.resize.SplicedLog;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -66,12 +68,13 @@ public final class Coordinator implements AutoCloseable {
             String name,
             Layout layout,
             CoordinatorSettings settings,
-            Log log,
+            Log shared,
             Outbox outbox,
             ExchangeBoard board,
             LogbookStore logbook,
             Clock clock,
             Background background) {
+        Log log = SplicedLog.over(shared, layout, board.resize::takeover);
         // A decision that was in a ledger twice would be carried out twice.
         log.appender(layout.clusterLedger()).neverRepeat();
         layout.lanes().forEach(lane -> log.appender(layout.ledger(lane)).neverRepeat());
@@ -281,6 +284,7 @@ public final class Coordinator implements AutoCloseable {
 
     /// The same for a job whose later stages change.
     public CompletableFuture<JobVersion> upgrade(int number, String id, long atMs, GraphChange.Exchanges exchanges) {
+        resizes().demandNone();
         return leading().upgrader().upgrade(number, id, atMs, exchanges);
     }
 
@@ -289,6 +293,7 @@ public final class Coordinator implements AutoCloseable {
     ///
     /// @param hasStandbys whether the cluster has other coordinators
     public StatusView rewire(int revision, boolean hasStandbys) {
+        resizes().demandNone();
         leading().savepoints().holdSchedule();
         leading().rewiring().demand(revision, hasStandbys, context.roster());
         return status();
@@ -316,6 +321,10 @@ public final class Coordinator implements AutoCloseable {
 
     public Savepoints savepoints() {
         return leading().savepoints();
+    }
+
+    public Resizes resizes() {
+        return leading().resizes();
     }
 
     /// The bins that stand at stuck inputs.

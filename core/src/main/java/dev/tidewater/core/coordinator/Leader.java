@@ -40,6 +40,8 @@ import dev.tidewater.core.coordinator.planning.PlanningQueue;
 import dev.tidewater.core.coordinator.planning.Plans;
 import dev.tidewater.core.coordinator.planning.RejoinDelay;
 import dev.tidewater.core.coordinator.planning.Survey;
+import dev.tidewater.core.coordinator.resizing.Resizes;
+import dev.tidewater.core.coordinator.resizing.Succeeding;
 import dev.tidewater.core.coordinator.runtime.Every;
 import dev.tidewater.core.coordinator.savepoints.Savepoints;
 import dev.tidewater.core.coordinator.view.LatencySample;
@@ -114,6 +116,8 @@ public final class Leader {
     private final FormatRaiser formatRaiser;
     private final ParkedBins parkedBins;
     private final Savepoints savepoints;
+    private final Resizes resizes;
+    private final Succeeding succeeding;
     private final Every sweeps = new Every(SWEEP_MS);
     private final Every seconds = new Every(1_000);
     private final Every movePasses = new Every(MOVES_MS);
@@ -201,6 +205,8 @@ public final class Leader {
                 this::recordStop,
                 context.log(),
                 clock);
+        resizes = new Resizes(context, lanes.values(), savepoints, delays, this::recordStop);
+        succeeding = new Succeeding(context, lanes.values(), savepoints, this::status);
         formatRaiser = new FormatRaiser(ledger, lanes.values(), roster, clock);
         upgrader.announce();
         mover.syncPlans();
@@ -290,7 +296,9 @@ public final class Leader {
     }
 
     private void directSequencer() {
-        if (!context.layout().tableLogs().isEmpty() && context.log().knowsClock()) {
+        boolean isSilent = context.layout().spec().resizing() != null
+                && context.board().resize.takeover() == null;
+        if (!context.layout().tableLogs().isEmpty() && context.log().knowsClock() && !isSilent) {
             context.board()
                     .tables
                     .lead(
@@ -388,7 +396,11 @@ public final class Leader {
             formatRaiser.review();
             upgrader.reviewRules();
             if (!losses.mayHaveLostStop()) {
-                savepoints.review();
+                succeeding.review();
+                resizes.review();
+                if (succeeding.isOver() && !resizes.pausesLanes()) {
+                    savepoints.review();
+                }
             }
             toPlace.addAll(lanes.keySet());
             toFollow.addAll(toFollowLater);
@@ -545,6 +557,10 @@ public final class Leader {
 
     Savepoints savepoints() {
         return savepoints;
+    }
+
+    Resizes resizes() {
+        return resizes;
     }
 
     ParkedBins parkedBins() {

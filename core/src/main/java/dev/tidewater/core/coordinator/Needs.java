@@ -85,11 +85,11 @@ public final class Needs {
     }
 
     /// The least of an offset or a time that the restore points need in a lane. Until one is settled, the job's
-    /// start stands in for it.
+    /// start stands in for it. A successor needs all that has come since its savepoint.
     private long leastOfPoints(LaneId lane, ToLongFunction<Checkpoint> needed) {
         boolean isAwaited = context.ledger().state().format() >= Formats.FIFTH
                 && context.points().newest(Proof.SETTLED).isEmpty();
-        return isAwaited
+        return isAwaited || context.ledger().state().isResizing()
                 ? 0
                 : context.points()
                         .startsIn(lane)
@@ -105,6 +105,9 @@ public final class Needs {
         if (context.ledger().state().format() >= Formats.FIFTH
                 && context.points().newestPoint().isEmpty()) {
             return Map.of(); // The point that is being sealed may have older checkpoints than the ledgers.
+        }
+        if (context.ledger().state().isResizing()) {
+            return Map.of();
         }
         Map<Partition, Long> first = new HashMap<>();
         for (LaneId lane : context.readers().keySet()) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.SourceOrder;
+import dev.tidewater.core.savepoint.LanePlace;
 import dev.tidewater.core.state.CheckpointId;
 import java.util.List;
 import java.util.Objects;
@@ -43,6 +44,13 @@ public record Checkpoint(
     /// The latest time of any input that it reflects, whether applied or waiting.
     public long latestMs() {
         return order == null ? timeMs : Math.max(timeMs, order.stampMs());
+    }
+
+    /// The first checkpoint of a resized job, which knows what its former lane knew.
+    Checkpoint goingOnAt(LanePlace place) {
+        List<JobVersion> known = place.version().number() == JobVersion.FIRST ? List.of() : List.of(place.version());
+        return new Checkpoint(
+                id, offset, timeMs, sinkOffsets, known, null, null, 0, place.order(), 0, place.distrustsStamps(), null);
     }
 
     /// The same, with its bins' later output to be looked for from other offsets on.

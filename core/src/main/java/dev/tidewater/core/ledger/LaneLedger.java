@@ -24,6 +24,10 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Writer;
+import dev.tidewater.core.resize.Resizing;
+import dev.tidewater.core.resize.Splice;
+import dev.tidewater.core.resize.Takeover;
+import dev.tidewater.core.savepoint.LanePlace;
 import dev.tidewater.core.savepoint.SaveOrder;
 import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.core.state.CheckpointId;
@@ -98,10 +102,15 @@ public final class LaneLedger {
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             Saving saving,
 
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int wiring) {}
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int wiring,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Takeover takeover) {}
 
     private final JobSpec spec;
     private final Widening widening;
+    private final LaneId lane;
+    private final Splice splice;
     private final int knownWiring;
     private final Checkpoint origin;
     private final Statuses statuses;
@@ -132,6 +141,7 @@ public final class LaneLedger {
     private List<Long> fenceOffsets;
     private @Nullable List<Long> waivedBefore;
     private @Nullable Saving saving;
+    private @Nullable Takeover takeover;
     private int format;
     private Progress bridged = Progress.NONE;
     private Rewinds rewinds = Rewinds.NONE;
@@ -145,14 +155,19 @@ public final class LaneLedger {
         spec = layout.spec();
         widening = new Widening(stage);
         knownWiring = layout.revision();
-        format = stage.isAdded() ? Math.max(spec.format(), Formats.FIFTH) : spec.format();
+        this.lane = lane;
+        splice = new Splice(layout, lane);
+        Resizing resizing = spec.resizing();
+        format = stage.isAdded() || resizing != null ? Math.max(spec.format(), Formats.FIFTH) : spec.format();
         fenceOffsets = stage.sinks(lane.index()).stream().map(spec::startOffset).toList();
-        origin = new Checkpoint(
+        Checkpoint first = new Checkpoint(
                 CheckpointId.firstOf(spec, stage),
                 spec.startOffset(stage.partition(lane.index())),
                 stage.kind() == Stage.Kind.BRIDGE ? 0 : spec.startMs(),
                 fenceOffsets,
                 List.of());
+        LanePlace place = resizing == null ? null : resizing.placeFor(lane);
+        origin = place == null ? first : first.goingOnAt(place);
         statuses = new Statuses(stage.binsPerLane(), new BinStatus(0, origin, origin));
         int channels = stage.channels().size();
         firstCut = new Cut(0, Collections.nCopies(channels, 0L), Collections.nCopies(channels, 0));
@@ -253,12 +268,44 @@ public final class LaneLedger {
             }
             case LedgerRecord.SaveOrdered(long by, SaveOrder order) ->
                 notedIf(by == term, () -> saving = order == null ? null : Saving.begin(order, all(), saving));
+            case LedgerRecord.TookOver(long by, Takeover agreed) ->
+                notedIf(by == term && awaitsTakeover(), () -> takeOver(agreed));
             case LedgerRecord.Saved saved -> onSaved(saved);
             case LedgerRecord.Exported(long order, Share share) -> changeSaving(order, now -> now.exported(share));
             case LedgerRecord.Unsaved unsaved ->
                 changeSaving(unsaved.order(), now -> now.isHinderedBy(unsaved) ? now.failed(unsaved) : now);
             case Summary _ -> Verdict.NOTED;
         };
+    }
+
+    private void takeOver(Takeover agreed) {
+        takeover = agreed;
+        splice.heed(agreed);
+        bridged = agreed.progressOf(lane);
+        saving = null;
+    }
+
+    /// Whether the job has been resized, and the lane has yet to be told that it has the output.
+    public boolean awaitsTakeover() {
+        return takeover == null && spec.resizing() != null;
+    }
+
+    /// Null unless the ledger or the job's record has it.
+    public @Nullable Takeover takeover() {
+        Resizing resized = spec.resizing();
+        return takeover == null && resized != null ? resized.takeover() : takeover;
+    }
+
+    public Splice splice() {
+        return splice;
+    }
+
+    /// Whether a replay may begin before the lane took over from a former layout.
+    public boolean mayReplayFormerLayout() {
+        return spec.resizing() != null
+                && groups().stream()
+                        .map(group -> group.status().previous())
+                        .anyMatch(start -> splice.isBefore(start.offset()) || splice.isSilentAt(start.timeMs()));
     }
 
     /// A savepoint counts output by channel, so one that is under way has to begin again.
@@ -770,7 +817,8 @@ public final class LaneLedger {
                 origins.store(),
                 waivedBefore,
                 saving,
-                wiring);
+                wiring,
+                takeover);
     }
 
     /// Jumps from any earlier state to a summary's.
@@ -794,6 +842,8 @@ public final class LaneLedger {
         fenceOffsets = widening.offsets(snapshot.fenceOffsets());
         waivedBefore = snapshot.waivedBefore() == null ? null : widening.offsets(snapshot.waivedBefore());
         saving = snapshot.saving();
+        takeover = snapshot.takeover();
+        splice.heed(takeover);
         published.clear();
         published.putAll(snapshot.published());
         transfers.load(Objects.requireNonNullElse(snapshot.transfers(), List.of()));

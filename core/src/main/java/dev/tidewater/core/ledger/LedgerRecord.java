@@ -9,6 +9,7 @@ import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Writer;
+import dev.tidewater.core.resize.Takeover;
 import dev.tidewater.core.savepoint.LanePlace;
 import dev.tidewater.core.savepoint.SaveOrder;
 import dev.tidewater.core.savepoint.Share;
@@ -202,6 +203,14 @@ public sealed interface LedgerRecord {
 
     /// Begins the lane's part in a savepoint, in place of any earlier one. With no order, it only ends that.
     record SaveOrdered(long term, @Nullable SaveOrder order) implements LedgerRecord, Versioned {
+        @Override
+        public int format() {
+            return Formats.FIFTH;
+        }
+    }
+
+    /// Ends the pause of a resized job's lane, which sends its output from then on.
+    record TookOver(long term, Takeover takeover) implements LedgerRecord, Versioned {
         @Override
         public int format() {
             return Formats.FIFTH;

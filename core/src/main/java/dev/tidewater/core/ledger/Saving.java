@@ -100,7 +100,8 @@ public record Saving(
     public List<Stored> toExport() {
         return stored.stream()
                 .map(each -> new Stored(each.checkpoint(), each.bins().intersect(unexported)))
-                .filter(each -> failure == null && !each.bins().isEmpty())
+                .filter(each ->
+                        failure == null && !order.pauses() && !each.bins().isEmpty())
                 .toList();
     }
 

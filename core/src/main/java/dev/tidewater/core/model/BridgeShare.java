@@ -24,14 +24,16 @@ public record BridgeShare(Stage stage, int lane, Stage home, int ferries) {
     }
 
     private static int ferries(JobSpec spec, int partitions) {
-        return Math.min(partitions, Math.min(MOST_LANES, Math.ceilDiv(spec.lanes(), HOME_LANES_PER_LANE)));
+        return Math.min(
+                partitions, Math.min(MOST_LANES, Math.ceilDiv(spec.firstSizes().lanes(), HOME_LANES_PER_LANE)));
     }
 
     public boolean hasFerry() {
         return lane < ferries;
     }
 
+    /// A resize leaves each key with its ferry.
     public boolean feeds(int homeLane) {
-        return homeLane % ferries == lane;
+        return homeLane % home.sinkPartitions() % ferries == lane;
     }
 }

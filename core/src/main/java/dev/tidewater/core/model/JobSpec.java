@@ -6,6 +6,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.resize.Resizing;
+import dev.tidewater.core.resize.Sizes;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -172,11 +174,15 @@ public record JobSpec(
     }
 
     public JobSpec restoredBy(Restoration start) {
+        return resized(Sizes.of(this), start);
+    }
+
+    public JobSpec resized(Sizes sizes, Restoration start) {
         return new JobSpec(
-                lanes,
-                bins,
-                exchangeLanes,
-                exchangeBins,
+                sizes.lanes(),
+                sizes.bins(),
+                sizes.exchangeLanes(),
+                sizes.exchangeBins(),
                 secret,
                 startOffsets,
                 format,
@@ -208,7 +214,33 @@ public record JobSpec(
 
     /// What this incarnation calls a topic that only the job uses. Nodes of an earlier one never reach it.
     public String ownTopic(String name) {
-        return incarnation() == 1 ? name : name + "." + incarnation();
+        return numbered(name, incarnation());
+    }
+
+    /// The same for a topic that a resize keeps.
+    public String keptTopic(String name) {
+        Resizing resized = resizing();
+        return numbered(name, resized == null ? incarnation() : resized.firstIncarnation());
+    }
+
+    public static String numbered(String topic, int incarnation) {
+        return incarnation == 1 ? topic : topic + "." + incarnation;
+    }
+
+    /// Null unless the job has been resized since it was created or restored.
+    public @Nullable Resizing resizing() {
+        return inheritance().resizing();
+    }
+
+    /// See [Resizing#first].
+    public Sizes firstSizes() {
+        Resizing resized = resizing();
+        return resized != null ? resized.first() : Sizes.of(this);
+    }
+
+    /// See [dev.tidewater.core.wire.Signer].
+    public int signedLanes() {
+        return resizing() == null ? 0 : firstSizes().lanes();
     }
 
     /// Whether output of this time may have been sent in other bytes than today's codecs give it.

@@ -7,6 +7,7 @@ import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.api.graph.Wiring;
+import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -45,7 +46,7 @@ public final class Layout {
     private Stage stageFor(Wiring.Stage wired, int index) {
         Node root = graph.rootOfStage(index);
         String topic = switch (wired.kind()) {
-            case SOURCE -> ((Node.Source) root).bridgedTopic() == null ? wired.name() : spec.ownTopic(wired.name());
+            case SOURCE -> ((Node.Source) root).bridgedTopic() == null ? wired.name() : spec.keptTopic(wired.name());
             case EXCHANGE -> spec.ownTopic(graph.name() + ".exchange." + wired.name());
             case BRIDGE -> wired.name();
         };
@@ -56,6 +57,11 @@ public final class Layout {
                 BridgeShare.lanes(
                         spec,
                         requireNonNull(spec.startOffsets().get(topic), topic).size());
+        };
+        int sinkPartitions = switch (wired.kind()) {
+            case SOURCE -> spec.firstSizes().lanes();
+            case EXCHANGE -> spec.firstSizes().exchangeLanes();
+            case BRIDGE -> lanes;
         };
         int bins = switch (wired.kind()) {
             case SOURCE -> spec.bins();
@@ -73,6 +79,7 @@ public final class Layout {
                 root.id(),
                 lanes,
                 Math.ceilDiv(bins, lanes),
+                sinkPartitions,
                 channels.getLast(),
                 channels.subList(0, channels.size() - 1),
                 wired.since() > 0);
@@ -145,7 +152,9 @@ public final class Layout {
         if (!hasSourceTime(stage)) {
             return Long.MAX_VALUE;
         }
-        return spec.format() == Formats.FIRST ? spec.migrationOrNone().end(stage.partition(lane.index())) : 0;
+        return spec.format() == Formats.FIRST
+                ? spec.migrationOrNone().end(stage.partition(lane.index()))
+                : Offsets.BEFORE_ALL;
     }
 
     /// Whether producers write to a stage's lanes, and can pick a wrong one.
@@ -225,7 +234,7 @@ public final class Layout {
 
     /// Holds the history of the job's shared tables, if it has any.
     public Partition tableLog() {
-        return new Partition(spec.ownTopic(graph.name() + ".tables"), 0);
+        return new Partition(spec.keptTopic(graph.name() + ".tables"), 0);
     }
 
     /// That partition, or none if the job has no shared table.
@@ -249,7 +258,7 @@ public final class Layout {
             stage.sinks(0)
                     .forEach(sink -> add.accept(new Topic(
                             sink.topic(),
-                            stage.lanes(),
+                            stage.sinkPartitions(),
                             Topic.Use.SINK,
                             graph.wiring().compacts(sink.topic()))));
         }

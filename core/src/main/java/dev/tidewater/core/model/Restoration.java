@@ -1,8 +1,10 @@
 package dev.tidewater.core.model;
 
 import dev.tidewater.api.graph.Revivals;
+import dev.tidewater.core.resize.Resizing;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /// Where a job begins that was started from a savepoint.
 ///
@@ -38,16 +40,22 @@ public record Restoration(
     /// @param offsets where it begins in each partition of the sources and sinks that it has taken over
     /// @param formers the jobs that have had those sources
     /// @param copied what they have taken of the bridged topics, beyond [JobSpec#startOffsets]
-    public record Inheritance(Map<String, List<Long>> offsets, List<Former> formers, List<Copied> copied) {
-        public static final Inheritance NONE = new Inheritance(Map.of(), List.of(), List.of());
+    /// @param resizing null unless the job is its own successor
+    public record Inheritance(
+            Map<String, List<Long>> offsets,
+            List<Former> formers,
+            List<Copied> copied,
+            @Nullable Resizing resizing) {
+        public static final Inheritance NONE = new Inheritance(Map.of(), List.of(), List.of(), null);
     }
 
     /// An earlier job's use of a source.
     ///
     /// @param stage the source's number in that job
+    /// @param signedLanes see [dev.tidewater.core.wire.Signer]
     /// @param rejectedTo for each of its lanes, the offset up to which it has sent the rejects that need no
     ///     waiting. It is empty if those went to another topic than this job's do.
-    public record Former(String topic, int stage, String secret, List<Long> rejectedTo) {}
+    public record Former(String topic, int stage, String secret, int signedLanes, List<Long> rejectedTo) {}
 
     /// What the savepoint of an earlier job covers of a bridged topic.
     ///

@@ -6,6 +6,7 @@ import java.util.List;
 /// The operators between one keying and the next, with the lanes that feed them.
 ///
 /// @param root the id of the source or exchange node that it starts at
+/// @param sinkPartitions how many of each sink it writes to. That is as many as its lanes, until a resize adds some.
 /// @param channels the rejects first, then the other sinks, then the rest
 /// @param formerChannels what those were before each upgrade that added some, oldest first
 /// @param isAdded whether an upgrade has added the stage
@@ -16,6 +17,7 @@ public record Stage(
         int root,
         int lanes,
         int binsPerLane,
+        int sinkPartitions,
         List<Channel> channels,
         List<List<Channel>> formerChannels,
         boolean isAdded) {
@@ -42,7 +44,7 @@ public record Stage(
     public List<Partition> sinks(int lane) {
         return channels.stream()
                 .filter(Channel.Sink.class::isInstance)
-                .map(channel -> new Partition(((Channel.Sink) channel).topic(), lane))
+                .map(channel -> new Partition(((Channel.Sink) channel).topic(), lane % sinkPartitions))
                 .toList();
     }
 

@@ -1,6 +1,9 @@
 package dev.tidewater.core.savepoint;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.model.SourceOrder;
+import org.jspecify.annotations.Nullable;
 
 /// Where a savepoint's time falls in a lane.
 ///
@@ -9,4 +12,14 @@ import dev.tidewater.core.model.JobVersion;
 /// @param readOffset the first record that had not been read. A lane that waits for others reads ahead of its time,
 ///     and has rejected or forwarded the records in between that were not for it.
 /// @param version the one that was in force just before that time
-public record LanePlace(long resumeOffset, long readOffset, JobVersion version) {}
+/// @param order the lane's at `readOffset`, as is `distrustsStamps`. Only the savepoint of a resize has them.
+public record LanePlace(
+        long resumeOffset,
+        long readOffset,
+        JobVersion version,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SourceOrder order,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean distrustsStamps) {
+    public LanePlace(long resumeOffset, long readOffset, JobVersion version) {
+        this(resumeOffset, readOffset, version, null, false);
+    }
+}

@@ -6,4 +6,17 @@ package dev.tidewater.core.savepoint;
 /// @param timeMs the savepoint has the effect of every input and timer before this logical time, and of no other
 /// @param url where it goes
 /// @param stops whether the bins stay at that time
-public record SaveOrder(long id, long timeMs, String url, boolean stops) {}
+public record SaveOrder(long id, long timeMs, String url, boolean stops) {
+    /// Begins the URL of a resize's savepoint, which lies in the job's own store.
+    public static final String RESIZE = "resize:";
+
+    /// Whether it is for a successor that goes on in the very same lanes, and so needs all that the bins have read.
+    public boolean resizes() {
+        return url.startsWith(RESIZE);
+    }
+
+    /// Whether the bins only stop, and nothing is copied.
+    public boolean pauses() {
+        return stops && resizes();
+    }
+}

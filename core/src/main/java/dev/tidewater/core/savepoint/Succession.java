@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /// Where a job goes on in the topics that it takes over from the job of a savepoint.
 ///
 /// @param earlier what that job had taken over itself
-/// @param secret that job's
+/// @param secret that job's, as is `signedLanes`
 /// @param shared the topics of that job which are still the very same, so that its offsets hold in them
 
 public record Succession(
@@ -25,6 +25,7 @@ public record Succession(
         Function<Share, List<BinCounts>> counts,
         Restoration.Inheritance earlier,
         String secret,
+        int signedLanes,
         Set<String> shared) {
     /// Where the input goes on in each partition of a topic. It is empty unless the former job read that topic.
     public Optional<List<Long>> startIn(String topic, int partitions) {
@@ -73,7 +74,7 @@ public record Succession(
                 formers.addAll(formersIn(reader, shared.contains(layout.graph().rejectsTopic())));
             }
         }
-        return new Restoration.Inheritance(offsets, formers, copied);
+        return new Restoration.Inheritance(offsets, formers, copied, null);
     }
 
     /// The jobs before the former one may have added copies late, too.
@@ -83,7 +84,8 @@ public record Succession(
                 : List.of();
         return Stream.concat(
                         earlier.formers().stream().filter(each -> each.topic().equals(source.name())),
-                        Stream.of(new Restoration.Former(source.name(), source.number(), secret, rejectedTo)))
+                        Stream.of(new Restoration.Former(
+                                source.name(), source.number(), secret, signedLanes, rejectedTo)))
                 .toList();
     }
 

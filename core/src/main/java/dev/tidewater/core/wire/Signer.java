@@ -18,13 +18,17 @@ public final class Signer {
     private static final String ALGORITHM = "HmacSHA256";
 
     private final Mac mac;
+    private final int lanes;
     private final ByteWriter signed = new ByteWriter();
 
     public Signer(JobSpec spec) {
-        this(spec.secret());
+        this(spec.secret(), spec.signedLanes());
     }
 
-    public Signer(String secret) {
+    /// @param lanes unless it is 0, lanes whose numbers differ by a multiple of this share their signatures. A lane
+    ///     that a resize has added can thus read what was signed for the one that had its keys.
+    public Signer(String secret, int lanes) {
+        this.lanes = lanes;
         try {
             mac = Mac.getInstance(ALGORITHM);
             mac.init(new SecretKeySpec(secret.getBytes(UTF_8), ALGORITHM));
@@ -52,7 +56,7 @@ public final class Signer {
     private byte[] signature(Slice message, LaneId lane, Slice key, Slice value) {
         signed.truncate(0);
         signed.putInt(lane.stage());
-        signed.putInt(lane.index());
+        signed.putInt(lanes == 0 ? lane.index() : lane.index() % lanes);
         ByteReader.putSized(signed, message);
         ByteReader.putSized(signed, key);
         ByteReader.putSized(signed, value);

@@ -22,6 +22,8 @@ import dev.tidewater.core.model.Site;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.VersionLoader;
 import dev.tidewater.core.model.Writer;
+import dev.tidewater.core.resize.SplicedLog;
+import dev.tidewater.core.resize.Takeover;
 import dev.tidewater.core.savepoint.Exporter;
 import dev.tidewater.core.state.DamagedFile;
 import dev.tidewater.core.state.StateBackend;
@@ -81,6 +83,7 @@ public final class Worker implements AutoCloseable {
     private Set<LaneId> directed = Set.of();
     private SizeLimit bridgeLimit;
     private Exporter exporter = Exporter.NONE;
+    private @Nullable Takeover takeover;
     private boolean isOutgrown;
     private long term;
     private long reportedMs = Long.MIN_VALUE / 2;
@@ -103,7 +106,7 @@ public final class Worker implements AutoCloseable {
                 layout,
                 versions,
                 settings,
-                log,
+                SplicedLog.over(log, layout, () -> takeover),
                 state,
                 clock,
                 new Signer(layout.spec()),
@@ -333,7 +336,7 @@ public final class Worker implements AutoCloseable {
     }
 
     private LaneWorker open(LaneId id) {
-        LaneWorker lane = new LaneWorker(context, id, bridgeLimit, exporter);
+        LaneWorker lane = new LaneWorker(context, id, bridgeLimit, exporter, agreed -> takeover = agreed);
         lane.readTables(tables.cache);
         frontiers.add(lane);
         meter.add(lane);

@@ -45,6 +45,7 @@ class WideningTest {
             0,
             1,
             8,
+            1,
             List.of(REJECTS, OUT, NEW_SINK, EXCHANGE, FORWARDS, new Channel.Exchange(2)),
             List.of(List.of(REJECTS, OUT, EXCHANGE, FORWARDS), List.of(REJECTS, OUT, NEW_SINK, EXCHANGE, FORWARDS)),
             false));

@@ -86,6 +86,11 @@ public final class Cluster {
         recorded = earlier;
     }
 
+    /// Amends the record of a resized job.
+    void takeOver(Layout layout) {
+        recorded = layout;
+    }
+
     public void addWorker() {
         workers.add(new WorkerNode(this, world.newMachine("w" + (workers.size() + 1))));
         workers.getLast().start();

@@ -9,6 +9,7 @@ import dev.tidewater.core.log.Log;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.resize.ResizeBoard;
 import dev.tidewater.core.table.Sequencer;
 import dev.tidewater.core.table.TableBoard;
 import dev.tidewater.sim.world.Actor;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Drives a [Coordinator] and its [Aggregator].
 public final class CoordinatorNode implements Node {
-    private record Running(Actor actor, Coordinator coordinator, Aggregator aggregator) {}
+    private record Running(Actor actor, Coordinator coordinator, Aggregator aggregator, ResizeBoard board) {}
 
     /// Each thread of a real process may have a monotonic clock with an origin of its own.
     private record FreshClock(Clock machine, long originNs) implements Clock {
@@ -84,7 +85,7 @@ public final class CoordinatorNode implements Node {
         if (!world.layout().tableLogs().isEmpty()) {
             startSequencer(board.tables);
         }
-        process = new Running(actor, coordinator, aggregator);
+        process = new Running(actor, coordinator, aggregator, board.resize);
         actor.start(() -> dutyCycle(coordinator, aggregator));
         if (cluster.stored().revision() > layout.revision()) {
             actor.postAfter(STORES_ANSWER_NS, this::restoreExtension);
@@ -144,6 +145,10 @@ public final class CoordinatorNode implements Node {
 
     boolean leads() {
         return isRunning() && coordinator().isLeader();
+    }
+
+    ResizeBoard board() {
+        return requireNonNull(process).board();
     }
 
     Coordinator coordinator() {

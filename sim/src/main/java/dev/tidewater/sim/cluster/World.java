@@ -59,6 +59,10 @@ public record World(
     ///
     /// @param next has a [Restoration] that lacks only its checkpoint and its inheritance
     public World restored(Layout next, Savepoint savepoint, Succession succession) {
+        return restored(next, savepoint, succession.inheritanceOf(next, this::ends));
+    }
+
+    World restored(Layout next, Savepoint savepoint, Restoration.Inheritance inheritance) {
         Setup real = setup.withRealState();
         RealStore files =
                 new RealStore(network, dice.split(), real.state(), next.lanes().size(), newMachine("janitor"));
@@ -74,8 +78,7 @@ public record World(
             for (int count = dice.between(1, 4); parts.size() < count; ) {
                 parts.add(division.write(savepoint, new Division.Part(parts.size(), count)));
             }
-            Restoration start = requireNonNull(next.spec().restoration())
-                    .with(division.join(parts), succession.inheritanceOf(next, this::ends));
+            Restoration start = requireNonNull(next.spec().restoration()).with(division.join(parts), inheritance);
             return new World(
                     new Layout(next.graph(), next.spec().restoredBy(start)),
                     real,
@@ -90,7 +93,7 @@ public record World(
         }
     }
 
-    private List<Long> ends(String topic) {
+    List<Long> ends(String topic) {
         return IntStream.range(0, brokers.partitions(topic).size())
                 .mapToObj(
                         index -> brokers.partition(new Partition(topic, index)).end())

@@ -16,8 +16,10 @@ import dev.tidewater.testkit.Lane;
 import dev.tidewater.testkit.Output;
 import dev.tidewater.testkit.Reference;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -40,6 +42,7 @@ public final class SuccessorsAnswerAsOne implements Invariant {
     private final List<Event> events = new ArrayList<>();
     private final List<Output> sent = new ArrayList<>();
     private final Set<Partition> watched = new HashSet<>();
+    private final Map<String, Integer> partitions = new HashMap<>();
     private final List<Output> due = new ArrayList<>();
 
     public SuccessorsAnswerAsOne(Graph graph) {
@@ -52,6 +55,11 @@ public final class SuccessorsAnswerAsOne implements Invariant {
                 stage, partition.name().index(), partition.records().getLast().keyedFor(graph, partition.name())));
     }
 
+    /// A restore may move keys to other partitions of the sinks, and nothing else may.
+    public void onRestore() {
+        partitions.clear();
+    }
+
     public void watchSinks(Layout layout, Brokers brokers) {
         layout.lanes().stream()
                 .flatMap(lane -> layout.stage(lane.stage()).sinks(lane.index()).stream())
@@ -60,6 +68,14 @@ public final class SuccessorsAnswerAsOne implements Invariant {
                     Stored.Payload payload = stored.payload();
                     OutputPosition at =
                             OutputPosition.read(Slice.of(payload.headers().get(OutputPosition.HEADER)));
+                    if (!sink.topic().equals(graph.rejectsTopic())) {
+                        Integer before = partitions.put(
+                                sink.topic() + " " + at.stage() + " " + hex(payload.key()), sink.index());
+                        if (before != null && before != sink.index()) {
+                            throw broken("key " + hex(payload.key()) + " has moved from partition " + before + " to "
+                                    + sink);
+                        }
+                    }
                     sent.add(new Output(
                             sink.topic(),
                             new Lane(at.stage(), 0),
@@ -114,7 +130,17 @@ public final class SuccessorsAnswerAsOne implements Invariant {
         return Stream.concat(wanted.keySet().stream(), got.keySet().stream())
                 .filter(key -> !Objects.equals(wanted.get(key), got.get(key)))
                 .findFirst()
-                .map(key -> key + " has " + got.get(key) + ", and should have " + wanted.get(key));
+                .map(key -> key
+                        + fromFirstDifference(got.getOrDefault(key, List.of()), wanted.getOrDefault(key, List.of())));
+    }
+
+    private static String fromFirstDifference(List<String> got, List<String> wanted) {
+        int equal = Arrays.mismatch(got.toArray(), wanted.toArray());
+        return " has %s after %d records, and should have %s"
+                .formatted(
+                        got.stream().skip(equal).limit(4).toList(),
+                        equal,
+                        wanted.stream().skip(equal).limit(4).toList());
     }
 
     /// When and where a record is rejected may depend on the lanes.

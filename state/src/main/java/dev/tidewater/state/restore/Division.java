@@ -5,6 +5,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration.FirstState;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.resize.Resizing;
 import dev.tidewater.core.savepoint.Item;
 import dev.tidewater.core.savepoint.SavedStage;
 import dev.tidewater.core.savepoint.Share;
@@ -114,6 +115,14 @@ public record Division(Layout layout, CheckpointStore store, Set<String> dropped
                     files.addAll(savepoint.filesOf(share));
                 }
                 BinAssembler assembler = new BinAssembler(layout, stage, dropped);
+                Resizing resized = layout.spec().resizing();
+                if (resized != null) {
+                    for (Share share : savepoint.job().stage(stage.index()).shares()) {
+                        savepoint
+                                .counts(share)
+                                .forEach(bin -> assembler.inherit(share.lane(), resized.formerLanes(), bin));
+                    }
+                }
                 write(stage, assembler, new ConcurrentLinkedQueue<>(files), part, id);
                 if (assembler.waitingThroughMs() >= 0) {
                     waitingMs.put(stage.index(), assembler.waitingThroughMs());

@@ -163,8 +163,8 @@ public final class Savepoint {
             }
         };
         return former == null
-                ? new Succession(job(), counts, Restoration.Inheritance.NONE, "", Set.of())
-                : new Succession(job(), counts, former.inheritance(), former.secret(), shared);
+                ? new Succession(job(), counts, Restoration.Inheritance.NONE, "", 0, Set.of())
+                : new Succession(job(), counts, former.inheritance(), former.secret(), former.signedLanes(), shared);
     }
 
     /// A jar or a recipe, by its name in [SavepointManifest#code].

@@ -26,7 +26,7 @@ public final class ClusterLedger {
 
     public ClusterLedger(Log log, Layout layout) {
         this.layout = layout;
-        state = new ClusterState(layout.spec().format());
+        state = new ClusterState(layout.spec());
         appender = log.appender(layout.clusterLedger());
         cursor = new LedgerCursor<>(
                 log,

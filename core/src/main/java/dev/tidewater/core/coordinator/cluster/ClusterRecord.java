@@ -8,6 +8,7 @@ import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.plan.Plan;
+import dev.tidewater.core.resize.ResizeRun;
 import org.jspecify.annotations.Nullable;
 
 /// A record of the cluster's ledger.
@@ -36,7 +37,7 @@ public sealed interface ClusterRecord {
                 case Scheduled _, Unscheduled _ -> Formats.THIRD;
                 case Upgraded(JobVersion version) -> Formats.of(version.rules());
                 case LossesAccepted _ -> Formats.FOURTH;
-                case Demoted _, StoreHeld _, SavepointsChanged _ -> Formats.FIFTH;
+                case Demoted _, StoreHeld _, SavepointsChanged _, ResizeChanged _ -> Formats.FIFTH;
                 default -> Formats.FIRST;
             };
         }
@@ -81,6 +82,8 @@ public sealed interface ClusterRecord {
     record StoreHeld() implements Decision {}
 
     record SavepointsChanged(SavepointBook book) implements Decision {}
+
+    record ResizeChanged(ResizeRun run) implements Decision {}
 
     record Planned(long id, Plan plan, Plan.State state, long startAtMs) implements Decision {}
 

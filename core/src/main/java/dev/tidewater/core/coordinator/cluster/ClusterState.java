@@ -4,9 +4,13 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Step;
+import dev.tidewater.core.resize.ResizeRun;
+import dev.tidewater.core.resize.Resizing;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -44,7 +48,10 @@ public final class ClusterState {
             @Nullable List<Logbook.Accepted> acceptances,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            SavepointBook savepoints) {}
+            SavepointBook savepoints,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            ResizeRun resize) {}
 
     private final SortedSet<String> drained = new TreeSet<>();
     private final SortedMap<String, String> demoted = new TreeMap<>();
@@ -59,14 +66,19 @@ public final class ClusterState {
     private boolean autopilot;
 
     private SavepointBook savepoints = SavepointBook.EMPTY;
+    private @Nullable ResizeRun resize;
     private long lastPlan;
     private long handoffs;
     private long fellBack;
     private int format;
 
-    /// @param format the one that the job started at
-    ClusterState(int format) {
-        this.format = format;
+    ClusterState(JobSpec spec) {
+        format = spec.format();
+        Resizing resized = spec.resizing();
+        if (resized != null) {
+            format = Math.max(format, Formats.FIFTH);
+            upgrades.addAll(resized.upgrades());
+        }
     }
 
     /// Takes in the next record, and returns whether it counted.
@@ -108,6 +120,7 @@ public final class ClusterState {
             case ClusterRecord.LossesAccepted(Logbook.Accepted accepted) -> acceptances.add(accepted);
             case ClusterRecord.StoreHeld _ -> {}
             case ClusterRecord.SavepointsChanged(SavepointBook book) -> savepoints = book;
+            case ClusterRecord.ResizeChanged(ResizeRun run) -> resize = run;
             case ClusterRecord.StepEnded ended -> onStepEnded(ended);
         }
     }
@@ -197,6 +210,20 @@ public final class ClusterState {
         return savepoints;
     }
 
+    /// The last one that was asked of this layout.
+    public @Nullable ResizeRun resize() {
+        return resize;
+    }
+
+    public boolean isResizing() {
+        return resize != null && resize.state() != ResizeRun.State.FAILED;
+    }
+
+    /// Whether a final savepoint or a resize has ended its output for good.
+    public boolean hasStopped() {
+        return savepoints.stoppedMs() != 0 || (resize != null && resize.takeover() != null);
+    }
+
     public long lastPlan() {
         return lastPlan;
     }
@@ -224,7 +251,8 @@ public final class ClusterState {
                 upgrades(),
                 new TreeMap<>(schedules),
                 acceptances(),
-                savepoints.equals(SavepointBook.EMPTY) ? null : savepoints);
+                savepoints.equals(SavepointBook.EMPTY) ? null : savepoints,
+                resize);
     }
 
     /// Jumps from any earlier state to a summary's.
@@ -246,6 +274,7 @@ public final class ClusterState {
         acceptances.clear();
         acceptances.addAll(requireNonNullElse(snapshot.acceptances(), List.of()));
         savepoints = requireNonNullElse(snapshot.savepoints(), SavepointBook.EMPTY);
+        resize = snapshot.resize();
         schedules.clear();
         schedules.putAll(requireNonNullElse(snapshot.schedules(), Map.of()));
     }

@@ -16,6 +16,7 @@ import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.resize.SplicedLog;
 import dev.tidewater.core.wire.Signer;
 import java.util.HashMap;
 import java.util.List;
@@ -60,10 +61,10 @@ public final class Aggregator {
     private boolean hasAppended;
     private int toldLosses;
 
-    public Aggregator(Layout layout, ExchangeBoard board, Log log, Clock clock) {
+    public Aggregator(Layout layout, ExchangeBoard board, Log shared, Clock clock) {
         this.board = board;
         this.layout = layout;
-        this.log = log;
+        this.log = SplicedLog.over(shared, layout, board.resize::takeover);
         this.clock = new AwakeClock(new AgreedClock(clock, log, board.workersTime));
         Signer signer = new Signer(layout.spec());
         Map<LaneId, Ticker> tickers = new HashMap<>();

@@ -4,6 +4,7 @@ import dev.tidewater.core.coordinator.view.StatusView.ExchangeView;
 import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.resize.ResizeBoard;
 import dev.tidewater.core.table.TableBoard;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ public final class ExchangeBoard {
 
     public final AggregatorLosses losses = new AggregatorLosses();
     public final Reporters reporters = new Reporters();
+    public final ResizeBoard resize = new ResizeBoard();
     public final TableBoard tables = new TableBoard();
     public final AgreedClock.Peers workersTime = new AgreedClock.Peers();
 

@@ -66,6 +66,10 @@ final class ExchangeFrontier {
     private final ExchangeBoard board;
     private final Signer signer;
     private final boolean mayReplayHistory;
+
+    /// Whether the lanes have their frontiers from a former layout, until this one takes over.
+    private final boolean isShared;
+
     private final List<Appender> lanes;
     private final long[] appendedMs;
     private final long[] appendedBeforeForgetting;
@@ -99,6 +103,7 @@ final class ExchangeFrontier {
         this.stage = stage;
         this.board = board;
         this.signer = signer;
+        this.isShared = stage.kind() == Stage.Kind.SOURCE && layout.spec().resizing() != null;
         this.mayReplayHistory = layout.stages().stream().anyMatch(layout::hasSourceTime);
         this.lanes = IntStream.range(0, stage.lanes())
                 .mapToObj(lane -> log.appender(stage.partition(lane)))
@@ -246,7 +251,7 @@ final class ExchangeFrontier {
         for (int lane = 0; lane < appendedMs.length; lane++) {
             Appender appender = lanes.get(lane);
             LaneId id = new LaneId(stage.index(), lane);
-            long toMs = Math.min(announcedMs, board.limitMs(id));
+            long toMs = isShared && board.resize.takeover() == null ? 0 : Math.min(announcedMs, board.limitMs(id));
             behind |= toMs < announcedMs;
             if (appendedMs[lane] >= toMs) {
                 continue;

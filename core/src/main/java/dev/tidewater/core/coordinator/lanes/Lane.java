@@ -24,6 +24,7 @@ import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.resize.Takeover;
 import dev.tidewater.core.savepoint.SaveOrder;
 import dev.tidewater.core.state.CheckpointId;
 import java.util.ArrayDeque;
@@ -287,6 +288,10 @@ public final class Lane {
 
     public void orderSaving(@Nullable SaveOrder order) {
         decide(new LedgerRecord.SaveOrdered(term, order));
+    }
+
+    public void takeOver(Takeover takeover) {
+        decide(new LedgerRecord.TookOver(term, takeover));
     }
 
     void raiseFormat(int format) {

@@ -57,6 +57,12 @@ public final class Delays {
         }
     }
 
+    /// About how far a lane's time is behind the clock, or 0 if nobody has told.
+    public long behindClockMs(LaneId lane) {
+        LaneTimeline timeline = timelines.get(lane);
+        return timeline == null ? 0 : clock.wallMs() - timeline.presentMs(clock.nowMs());
+    }
+
     /// Forgets the writers that have stopped reporting. To be called about once a second.
     public void forgetOld() {
         samples.values().removeIf(own -> clock.nowMs() - own.getFirst().heardMs() > LaneTimeline.MEMORY_MS);

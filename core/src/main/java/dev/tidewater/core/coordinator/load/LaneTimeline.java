@@ -41,6 +41,11 @@ final class LaneTimeline {
         return next == null ? 0 : nowMs - next.getValue();
     }
 
+    /// About which time the lane has now, if that keeps pace with the clock.
+    long presentMs(long nowMs) {
+        return heardMs.lastKey() + nowMs - heardMs.lastEntry().getValue();
+    }
+
     /// Whether records have lately reached some reader without a break, which clears the lane's broker.
     boolean isSteady(long nowMs) {
         return nowMs - grownMs <= LONGEST_GAP_MS && nowMs - steadySinceMs >= STEADY_MS;

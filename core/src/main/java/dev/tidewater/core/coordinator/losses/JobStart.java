@@ -28,7 +28,9 @@ final class JobStart {
 
     /// @param presents the lanes' footings, which may be newer than their ledgers'
     static Optional<RestorePoint> asPoint(Layout layout, List<Lane> lanes, Collection<Footing> presents) {
-        if (layout.spec().hadOtherCodecs() || !presents.stream().allMatch(JobStart::followsFromInput)) {
+        if (layout.spec().hadOtherCodecs()
+                || layout.spec().resizing() != null
+                || !presents.stream().allMatch(JobStart::followsFromInput)) {
             return Optional.empty();
         }
         List<Seal.End> starts = lanes.stream()

@@ -11,6 +11,7 @@ import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Loss;
 import dev.tidewater.core.model.LaneLogs;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -60,6 +61,7 @@ final class Lookout {
 
     private final List<CompletableFuture<?>> recording = new ArrayList<>();
     private boolean hasLookedAtAll;
+    private boolean standsAlone;
     private int turn;
     private int judgedHoles;
     /// The most acceptances that any evidence has counted. A restore may have taken some of them from the logbook.
@@ -152,8 +154,7 @@ final class Lookout {
 
     /// Whether only the store knows that the job has stopped for good.
     boolean hasLostStop() {
-        return logbook.stopped() != null
-                && context.ledger().state().savepoints().stoppedMs() == 0;
+        return logbook.stopped() != null && !context.ledger().state().hasStopped();
     }
 
     private void findHalted() {
@@ -193,7 +194,9 @@ final class Lookout {
         pages.advance();
         if (held.isEmpty()) {
             hasLookedAtAll = true;
-            points.advance();
+            if (standsAlone()) {
+                points.advance();
+            }
         } else {
             points.abandon();
         }
@@ -203,6 +206,15 @@ final class Lookout {
             worked |= lane.hold() == Lane.Hold.HALTED ? lane.evictHolders(Lookout::isOnItsWayOut) : release(lane);
         }
         return worked;
+    }
+
+    /// A resized job cannot make its former layout's copies again, so it has no restore point from before its takeover.
+    private boolean standsAlone() {
+        standsAlone = standsAlone
+                || lanes.stream()
+                        .noneMatch(lane -> layout.stage(lane.id().stage()).kind() != Stage.Kind.BRIDGE
+                                && lane.ledger().mayReplayFormerLayout());
+        return standsAlone;
     }
 
     /// Those that this coordinator has met, as it read the ledgers.

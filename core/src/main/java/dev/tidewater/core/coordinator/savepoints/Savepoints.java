@@ -77,6 +77,12 @@ public final class Savepoints {
 
     /// Begins a savepoint at a logical time, or shortly if that is 0. Asking again for the one under way is harmless.
     public CompletableFuture<SavepointRun> take(String url, boolean stops, long atMs) {
+        if (url.startsWith(SaveOrder.RESIZE)) {
+            throw refused("give a folder's whole path, or the URL of a bucket");
+        }
+        if (stops && (ledger.state().isResizing() || ledger.hasUnread(ClusterRecord.ResizeChanged.class))) {
+            throw refused("a resize is under way; wait for it, or give `tidewater resize --cancel`");
+        }
         SavepointRun current = book.current();
         if (current != null && current.url().equals(url) && current.stops() == stops) {
             return change(book, () -> current);
@@ -98,6 +104,44 @@ public final class Savepoints {
         SavepointRun run =
                 new SavepointRun(nextId(), url, stops, State.PREPARING, Math.max(atMs, book.stoppedMs()), 0, 0, null);
         return change(book.begun(run), () -> run);
+    }
+
+    /// The savepoint of a resize, as the ledger shows it. If there is none, it is begun once no other is under way.
+    public @Nullable SavepointRun takeOnce(String url) {
+        SavepointRun known = book.runs().stream()
+                .filter(run -> run.url().equals(url))
+                .findAny()
+                .orElse(null);
+        if (known == null) {
+            holdSchedule();
+            if (isIdle() && book.stoppedMs() == 0) {
+                change(book.begun(new SavepointRun(nextId(), url, false, State.PREPARING, 0, 0, 0, null)));
+            }
+        }
+        return isRecorded() ? known : null;
+    }
+
+    /// Gives that one up, if it is under way.
+    public void abandon(String url) {
+        SavepointRun run = book.current();
+        if (run != null && run.url().equals(url)) {
+            fail(run, "its resize has ended");
+        }
+    }
+
+    public boolean isIdle() {
+        return isRecorded() && book.current() == null;
+    }
+
+    /// Takes over what a former layout's book has.
+    public void inherit(List<SavepointRun> runs, @Nullable SavepointSchedule schedule) {
+        change(new SavepointBook(nextId(), runs, null, 0, schedule));
+    }
+
+    /// A time for a cut, with a notice that has been doubled so many times.
+    public static long cutTimeMs(long wallMs, int doublings) {
+        long earliestMs = wallMs + (NOTICE_MS << doublings);
+        return earliestMs + Math.floorMod(INTO_ROUND_MS - earliestMs, ROUND_MS);
     }
 
     /// Gives up the savepoint under way. The job goes on, unless a final one was being sealed.
@@ -129,7 +173,8 @@ public final class Savepoints {
         return new RefusedException(RefusedException.Kind.INVALID, why);
     }
 
-    private @Nullable String obstacle() {
+    /// Why none can be taken now, or null.
+    public @Nullable String obstacle() {
         if (JobVersion.newestOf(ledger.state().upgrades())
                         .rulesIn(ledger.layout().spec())
                 < Rules.FIFTH) {
@@ -208,8 +253,8 @@ public final class Savepoints {
         boolean isFirst = run.state() == State.PREPARING;
         int number = isFirst ? 1 : requireNonNull(book.attempt()).number() + 1;
         boolean isPinned = book.stoppedMs() != 0 || (isFirst && run.timeMs() != 0);
-        long earliestMs = clock.wallMs() + (NOTICE_MS << (number - 1));
-        long timeMs = isPinned ? run.timeMs() : earliestMs + Math.floorMod(INTO_ROUND_MS - earliestMs, ROUND_MS);
+
+        long timeMs = isPinned ? run.timeMs() : cutTimeMs(clock.wallMs(), number - 1);
         SavepointBook.Attempt next = new SavepointBook.Attempt(
                 new SaveOrder(nextId(), timeMs, run.url(), run.stops()),
                 number,

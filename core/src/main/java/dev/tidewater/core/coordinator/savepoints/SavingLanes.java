@@ -53,14 +53,20 @@ final class SavingLanes {
         for (Lane lane : lanes) {
             if (lane.isQuiet()
                     && !Objects.equals(orderOf(lane), wanted)
-                    && (wanted != null || !isStoppedUnknown(lane, book))) {
+                    && (wanted != null || !(isStoppedUnknown(lane, book) || isPaused(lane)))) {
                 lane.orderSaving(wanted);
             }
         }
     }
 
     boolean areStoppedUnknown(SavepointBook book) {
-        return lanes.stream().anyMatch(lane -> isStoppedUnknown(lane, book));
+        return lanes.stream().anyMatch(lane -> isStoppedUnknown(lane, book) && !isPaused(lane));
+    }
+
+    /// It is for the resize to end that.
+    private static boolean isPaused(Lane lane) {
+        SaveOrder order = orderOf(lane);
+        return order != null && order.pauses();
     }
 
     private static boolean isStoppedUnknown(Lane lane, SavepointBook book) {

@@ -103,7 +103,7 @@ public final class Exports implements AutoCloseable {
                         lane,
                         stored.checkpoint(),
                         bins,
-                        new ItemTranslator(layout, lane.stage(), order.timeMs()));
+                        new ItemTranslator(layout, lane.stage(), order));
                 return new Running(order.id(), bins, exporter.export(task));
             }
         }

@@ -163,7 +163,7 @@ public final class Saver {
             }
             List<Holding> ready = cut.stream()
                     .filter(Checkpointer::canStore)
-                    .limit(Checkpointer.MOST_BINS)
+                    .limit(saving.order().pauses() ? cut.size() : Checkpointer.MOST_BINS)
                     .sorted(Comparator.comparingInt(holding -> holding.number))
                     .toList();
             if (!ready.isEmpty()) {
@@ -193,7 +193,7 @@ public final class Saver {
         storing = new Storing(
                 new LedgerRecord.Saved(order.id(), id, place, Checkpointer.partsOf(holdings)),
                 holdings,
-                context.state().save(lane, id, snapshots),
+                order.pauses() ? CompletableFuture.allOf() : context.state().save(lane, id, snapshots),
                 outlet.binsBarrier());
     }
 
@@ -203,6 +203,12 @@ public final class Saver {
             return Long.MAX_VALUE;
         }
         return runner.cutMs() - (context.layout().stage(lane.stage()).kind() == Stage.Kind.EXCHANGE ? 1 : 0);
+    }
+
+    /// A checkpoint that began just before a pause would make output wait for its upload.
+    public boolean allowsCheckpoints() {
+        SaveOrder order = runner.saveOrder();
+        return isIdle() && (checkpointer.isUnderWay() || order == null || !order.pauses());
     }
 
     public boolean isIdle() {

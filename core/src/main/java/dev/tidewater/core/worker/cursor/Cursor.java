@@ -335,7 +335,8 @@ public final class Cursor implements BinCursor, AutoCloseable {
         if (!upgrades.isLoadedThrough(toMs)) {
             return false;
         }
-        if (Math.max(toMs, next.stampMs()) >= runner.cutMs() && !cutter.admits(position, order.stampMs(), toMs)) {
+        if (Math.max(toMs, next.stampMs()) >= runner.cutMs()
+                && !cutter.admits(position, order, distrustsStamps(), toMs)) {
             return false;
         }
         timetable.moveTo(toMs, position);

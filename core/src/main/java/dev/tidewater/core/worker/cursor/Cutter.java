@@ -3,10 +3,13 @@ package dev.tidewater.core.worker.cursor;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.savepoint.LanePlace;
 import dev.tidewater.core.savepoint.SaveOrder;
 import dev.tidewater.core.state.StateBackend;
 import dev.tidewater.core.worker.holding.Holding;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 /// Before the record that would take the cursor to that time, it fires all that is due earlier. That would come first
 /// anyway, so a cut changes no result. Followers and standbys are cut too, since any of them may be the next owner.
 final class Cutter {
+    /// Only shows that a bin has stopped in time.
+    private static final StateBackend.Snapshot PAUSED = () -> {};
+
     private final StateBackend state;
     private final BinRunner runner;
     private final Upgrades upgrades;
@@ -38,14 +44,14 @@ final class Cutter {
 
     /// Returns whether a record may be applied whose time or stamp is the savepoint's or later.
     ///
-    /// @param stampMs the lane's before the record; see [SourceOrder#stampMs]
+    /// @param before the lane's before the record, as is `distrustsStamps`
     /// @param toMs the time that the record takes the lane to
-    boolean admits(long offset, long stampMs, long toMs) {
+    boolean admits(long offset, SourceOrder before, boolean distrustsStamps, long toMs) {
         SaveOrder order = requireNonNull(runner.saveOrder());
         if (hasPassed()) {
             return !order.stops();
         }
-        if (!order.equals(reached) && Math.max(timetable.timeMs(), stampMs) < order.timeMs()) {
+        if (!order.equals(reached) && Math.max(timetable.timeMs(), before.stampMs()) < order.timeMs()) {
             reached = order;
             place = null;
             resumeOffset = offset;
@@ -58,19 +64,27 @@ final class Cutter {
             if (!timetable.applyDue()) {
                 return false;
             }
-            cut(order, offset);
+            JobVersion version = upgrades.at(order.timeMs() - 1);
+            cut(
+                    order,
+                    order.resizes()
+                            ? new LanePlace(resumeOffset, offset, version, before, distrustsStamps)
+                            : new LanePlace(resumeOffset, offset, version));
         }
         return !order.stops();
     }
 
     /// A cursor or a bin that had gone too far when the order came gets no snapshot.
-    private void cut(SaveOrder order, long offset) {
+    private void cut(SaveOrder order, LanePlace here) {
         done = order;
         if (order.equals(reached)) {
-            place = new LanePlace(resumeOffset, offset, upgrades.at(order.timeMs() - 1));
-            snapshot(members.all().stream()
-                    .filter(holding -> copyOf(holding).snapshot == null && copyOf(holding).aheadThrough < offset)
-                    .toList());
+            place = here;
+            snapshot(
+                    order,
+                    members.all().stream()
+                            .filter(holding -> copyOf(holding).snapshot == null
+                                    && copyOf(holding).aheadThrough < here.readOffset())
+                            .toList());
         }
         if (order.stops()) {
             members.all().stream()
@@ -79,9 +93,10 @@ final class Cutter {
         }
     }
 
-    private void snapshot(List<Holding> holdings) {
-        List<StateBackend.Snapshot> snapshots =
-                state.snapshot(holdings.stream().map(Holding::capture).toList());
+    private void snapshot(SaveOrder order, List<Holding> holdings) {
+        List<StateBackend.Snapshot> snapshots = order.pauses()
+                ? Collections.nCopies(holdings.size(), PAUSED)
+                : state.snapshot(holdings.stream().map(Holding::capture).toList());
         for (int i = 0; i < holdings.size(); i++) {
             copyOf(holdings.get(i)).snapshot = snapshots.get(i);
         }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.worker.holding.Holding;
 import dev.tidewater.core.worker.schedule.Quantum;
@@ -37,14 +38,14 @@ final class Detour {
     /// The offsets of the records that have been rehearsed since the detour began, and may need more cells.
     private final Set<Long> unfinished = new HashSet<>();
 
-    private long seenThrough = -1;
+    private long seenThrough = Offsets.BEFORE_ALL;
     /// Where the present walk began, and how far it has come.
-    private long begunAt = -1;
+    private long begunAt = Offsets.BEFORE_ALL;
 
-    private long walkedThrough = -1;
+    private long walkedThrough = Offsets.BEFORE_ALL;
     /// Whether it is among fresh events, which may pass windows that are due.
     private boolean isFresh;
-    private long appliedThrough = -1;
+    private long appliedThrough = Offsets.BEFORE_ALL;
     /// The lane's time where the detour stands, or [Long#MAX_VALUE] once it may apply no more.
     private long timeMs;
     /// What the present walk may still apply, since limits on memory are checked only between slices.
@@ -124,13 +125,13 @@ final class Detour {
 
     /// For a bin that joins the cursor, whose records the detour has passed over.
     void beginAgain() {
-        begunAt = -1;
+        begunAt = Offsets.BEFORE_ALL;
     }
 
     private void begin(Holding cold, long position, long laneMs) {
         requireNonNull(cold.copy()).blockedAt = position;
         begunAt = position;
-        walkedThrough = -1;
+        walkedThrough = Offsets.BEFORE_ALL;
         timeMs = laneMs;
     }
 
@@ -168,7 +169,7 @@ final class Detour {
         boolean mayBeginToWait = runner.mayKeep(record)
                 || runner.showsStrays(record, atMs)
                 || runner.strays().beginToBeDated(beforeMs, atMs)
-                || runner.strays().areAwaitedWithin(beforeMs, atMs);
+                || runner.strays().areAwaitedWithin(record.offset(), beforeMs, atMs);
         return isBarred || runner.passesOver(record) || mayBeginToWait ? Long.MAX_VALUE : atMs;
     }
 

@@ -2,6 +2,7 @@ package dev.tidewater.core.worker.cursor;
 
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.state.Prefetcher;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -18,7 +19,7 @@ final class Lookahead implements Consumer<LogRecord> {
     private final long[] offsets = new long[MAX_RECORDS];
     private int count;
     private int told;
-    private long seenThrough = -1;
+    private long seenThrough = Offsets.BEFORE_ALL;
 
     /// `isHeld` says whether the records with a key hash will be applied, and not passed over.
     Lookahead(Prefetcher prefetcher, IntPredicate isHeld) {

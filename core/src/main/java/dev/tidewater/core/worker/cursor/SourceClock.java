@@ -35,10 +35,10 @@ record SourceClock(BinRunner runner, int trialEvents) {
         } else {
             stampMs = Math.max(stampMs, record.timestampMs());
         }
-        if (runner.strays().areAwaitedWithin(reachedMs, stampMs)) {
+        if (runner.strays().areAwaitedWithin(record.offset(), reachedMs, stampMs)) {
             return new SourceOrder(Mode.WAITING, stampMs, 0);
         }
-        return runner.strays().areRejectedAt(before.waits() ? reachedMs : stampMs)
+        return runner.strays().areRejectedAt(record.offset(), before.waits() ? reachedMs : stampMs)
                 ? SourceOrder.INDEPENDENT
                 : undeclaredOrderAfter(record, control, before, timeMs, stampMs);
     }

@@ -6,8 +6,10 @@ import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.log.DatedRecord;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.resize.Splice;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.schedule.Quantum;
@@ -49,7 +51,7 @@ final class Stamps implements AutoCloseable {
     private boolean areDistrusted;
     private Control.@Nullable Ruling searchedUnder;
     private long confirmedOffset = -1;
-    private long askedBefore;
+    private long askedBefore = Offsets.BEFORE_ALL;
     private long askedMs = Long.MIN_VALUE / 2;
 
     Stamps(WriterContext context, LaneId lane, Rewinds rewinds, Quantum quantum, boolean areDistrusted) {
@@ -131,6 +133,9 @@ final class Stamps implements AutoCloseable {
 
     private @Nullable Control settlerIn(LogRecord record) {
         Control control = Control.isIn(record) ? Control.read(record.value(), context.signer(), lane) : null;
+        if (record.offset() < 0 && control instanceof Control.Ruling(long timeMs, long beforeOffset)) {
+            return new Control.Ruling(timeMs, beforeOffset + Splice.SHIFT);
+        }
         return control instanceof Control.Confirmation || control instanceof Control.Ruling ? control : null;
     }
 

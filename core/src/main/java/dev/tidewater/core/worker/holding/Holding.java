@@ -8,6 +8,7 @@ import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.StateBackend;
 import dev.tidewater.core.worker.output.HeldOutput;
@@ -28,11 +29,11 @@ public final class Holding implements Consumer<Output> {
         public BinCursor cursor;
         public CheckpointId base;
         /// The bin has applied all of its records up to this offset, although its cursor may not have reached it.
-        public long aheadThrough = -1;
+        public long aheadThrough = Offsets.BEFORE_ALL;
         /// The lane's time there.
         public long aheadMs;
         /// Where the cursor stood when it last found that the bin has to wait for a cold cell.
-        public long blockedAt = -1;
+        public long blockedAt = Offsets.BEFORE_ALL;
         /// The bin as it was at the time of the savepoint in hand, until it is saved.
         public StateBackend.@Nullable Snapshot snapshot;
 

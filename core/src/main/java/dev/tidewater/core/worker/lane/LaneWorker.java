@@ -19,6 +19,7 @@ import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.VersionSpan;
+import dev.tidewater.core.resize.Takeover;
 import dev.tidewater.core.savepoint.Exporter;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.table.TableCache;
@@ -46,6 +47,7 @@ import dev.tidewater.core.worker.tenure.Tenures;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +87,7 @@ public final class LaneWorker implements AutoCloseable {
     private final @Nullable Bridge bridge;
 
     private final boolean isTicked;
+    private final Consumer<Takeover> onTakeover;
 
     private @Nullable Ceasing ceasing;
     private boolean isInformed;
@@ -92,7 +95,10 @@ public final class LaneWorker implements AutoCloseable {
     private long lastTickMs = Long.MIN_VALUE / 2;
     private long askedMs = Long.MAX_VALUE;
 
-    public LaneWorker(WriterContext context, LaneId id, SizeLimit bridgeLimit, Exporter exporter) {
+    /// @param onTakeover hears that a resized job has its output, before the lane acts on that
+    public LaneWorker(
+            WriterContext context, LaneId id, SizeLimit bridgeLimit, Exporter exporter, Consumer<Takeover> onTakeover) {
+        this.onTakeover = onTakeover;
         this.context = context;
         this.id = id;
         this.stage = context.layout().stage(id.stage());
@@ -127,9 +133,24 @@ public final class LaneWorker implements AutoCloseable {
     private Cursor newCursor(Checkpoint start) {
         runner.setRewinds(ledger.rewinds());
         outlet.heed(ledger.rewinds().lastRollback());
-        Cursor cursor = new Cursor(context, id, runner, tenures, start);
+        Cursor cursor = new Cursor(context, id, runner, this::onHandoff, start);
         cursors.add(cursor);
         return cursor;
+    }
+
+    /// One before the splice is a former layout's.
+    private void onHandoff(Cursor cursor, Control.Handoff handoff) {
+        if (!runner.splice().isBefore(cursor.position())) {
+            tenures.onHandoff(cursor, handoff);
+        }
+    }
+
+    private void heedTakeover() {
+        Takeover agreed = ledger.takeover();
+        if (agreed != null && runner.splice().isSilent()) {
+            onTakeover.accept(agreed);
+            runner.splice().heed(agreed);
+        }
     }
 
     /// Reads the ledger, and submits its loads, scans and cursors. Returns whether it got anywhere.
@@ -152,12 +173,13 @@ public final class LaneWorker implements AutoCloseable {
 
     /// The rest of its turn, which acts on where the cursors have come to.
     public boolean finishTurn(long nowMs) {
-        boolean worked = bridge != null && bridge.doWork(holding(Stage.HOUSEKEEPING_BIN), nowMs);
+        boolean worked =
+                bridge != null && !ledger.awaitsTakeover() && bridge.doWork(holding(Stage.HOUSEKEEPING_BIN), nowMs);
         tenures.advanceHandoffs(nowMs);
         runner.trim();
         worked |= rejecter.advance(nowMs);
         controls.record(saver.advance(nowMs));
-        if (saver.isIdle()) {
+        if (saver.allowsCheckpoints()) {
             controls.record(checkpointer.advance(nowMs));
         }
         marker.advance(nowMs);
@@ -173,6 +195,7 @@ public final class LaneWorker implements AutoCloseable {
         for (LedgerReader.Entry entry;
                 count < LEDGER_RECORDS_PER_CYCLE && !isEvicted() && (entry = ledgerReader.next()) != null;
                 count++) {
+            heedTakeover();
             rejecter.onRecord(entry);
             saver.onRecord(entry.record());
             exports.onRecord(entry.record());
@@ -190,6 +213,7 @@ public final class LaneWorker implements AutoCloseable {
         }
         if (!isInformed && ledgerReader.hasCaughtUp()) {
             isInformed = true;
+            heedTakeover();
             rejecter.onInformed();
             saver.heedOrder();
             tenures.reconcile(ledger.all());

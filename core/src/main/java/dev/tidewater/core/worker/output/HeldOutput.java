@@ -4,6 +4,7 @@ import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.bin.Output;
 import dev.tidewater.core.ledger.Cut;
+import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.wire.ByteReader;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,7 +41,7 @@ public final class HeldOutput {
     private static final class Chunk {
         final ByteWriter bytes = new ByteWriter();
         long firstOffset = Long.MAX_VALUE;
-        long lastOffset;
+        long lastOffset = Offsets.BEFORE_ALL;
         /// For each channel, how many records it has and the ordinal of the last. A handoff then reads few chunks.
         int[] counts = {};
         long[] lastOrdinals = {};
@@ -91,10 +92,10 @@ public final class HeldOutput {
     private List<Chunk> chunks = List.of();
 
     /// The last lane offset that caused output which is not here.
-    private long missingThrough = -1;
+    private long missingThrough = Offsets.BEFORE_ALL;
 
     /// The same for output that was skipped, which counts as missing only once the tenure has started.
-    private long skippedThrough = -1;
+    private long skippedThrough = Offsets.BEFORE_ALL;
 
     public HeldOutput(Budget budget) {
         this.budget = budget;
@@ -148,8 +149,8 @@ public final class HeldOutput {
     /// Forgets everything, for a bin that starts again from a checkpoint.
     public void reset() {
         dropBefore(Long.MAX_VALUE);
-        missingThrough = -1;
-        skippedThrough = -1;
+        missingThrough = Offsets.BEFORE_ALL;
+        skippedThrough = Offsets.BEFORE_ALL;
     }
 
     private void dropFirst() {

@@ -96,7 +96,7 @@ public final class Outlet {
 
     private List<Partition> partitionsOf(Channel channel) {
         return switch (channel) {
-            case Channel.Sink(String topic) -> List.of(new Partition(topic, lane.index()));
+            case Channel.Sink(String topic) -> List.of(new Partition(topic, lane.index() % stage.sinkPartitions()));
             case Channel.Exchange(int to) -> lanesOf(layout.stage(to));
             case Channel.Forward(int to) -> lanesOf(layout.stage(to));
         };

@@ -45,7 +45,7 @@ public final class FrontierReporter {
         /// for the sake of lanes that begin the declaration later.
         private boolean isForwarding(Cursor cursor) {
             boolean mayBeAwaited =
-                    cursor.order().waits() || lane.runner.strays().areRejectedAt(cursor.timeMs());
+                    cursor.order().waits() || lane.runner.strays().areRejectedAt(cursor.position(), cursor.timeMs());
             Holding holding = mayBeAwaited ? cursor.member(Stage.HOUSEKEEPING_BIN) : null;
             return holding != null && !cursor.owesCopies() && holding.sendsThrough(cursor.timeMs());
         }

@@ -339,7 +339,8 @@ final class SinkScan implements AutoCloseable {
             if (header != null) {
                 OutputPosition at = OutputPosition.read(header);
                 ifOurs(at, bin -> {
-                    if (ledger.rewinds().vouchesFor(bin.holding.number, at, sink, output.offset())) {
+                    if (!ledger.splice().isSilentAt(at.timeMs())
+                            && ledger.rewinds().vouchesFor(bin.holding.number, at, sink, output.offset())) {
                         bin.note(sink, at);
                     }
                 });

@@ -1,0 +1,322 @@
+package dev.tidewater.core.coordinator.resizing;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNullElseGet;
+
+import dev.tidewater.core.bridge.Progress;
+import dev.tidewater.core.coordinator.cluster.ClusterLedger;
+import dev.tidewater.core.coordinator.cluster.ClusterRecord;
+import dev.tidewater.core.coordinator.cluster.RefusedException;
+import dev.tidewater.core.coordinator.context.CoordinatorContext;
+import dev.tidewater.core.coordinator.lanes.Lane;
+import dev.tidewater.core.coordinator.load.Delays;
+import dev.tidewater.core.coordinator.savepoints.Savepoints;
+import dev.tidewater.core.model.Channel;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.resize.Pause;
+import dev.tidewater.core.resize.ResizeBoard;
+import dev.tidewater.core.resize.ResizeRun;
+import dev.tidewater.core.resize.ResizeRun.State;
+import dev.tidewater.core.resize.Sizes;
+import dev.tidewater.core.resize.Takeover;
+import dev.tidewater.core.savepoint.SavepointRun;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/// Hands the job to a successor with other sizes. Each step is recorded in the cluster's ledger before anything acts on
+/// it, so the next leader goes on from there.
+///
+/// The driver does what needs the store or the job's record; see [#recorded].
+public final class Resizes {
+    /// A pause is lifted when output has waited so long for it.
+    private static final long PATIENCE_MS = 1_000;
+
+    /// Checkpoints that are under way have to end within a pause's notice, so that doubles up to so many times.
+    private static final int MOST_DOUBLINGS = 4;
+
+    private record Locating(Map<Integer, List<Progress>> bridged, Map<LaneId, CompletableFuture<Long>> ends) {}
+
+    private final CoordinatorContext context;
+    private final Layout layout;
+    private final ClusterLedger ledger;
+    private final Collection<Lane> all;
+    private final PausingLanes lanes;
+    private final Savepoints savepoints;
+    private final Delays delays;
+    private final LongPredicate recordStop;
+
+    private @Nullable Locating locating;
+    private long firstStopMs = Long.MAX_VALUE;
+    private long restUntilMs;
+    private int doublings;
+
+    /// @param recordStop has the store note that the job has stopped, and tells whether it has
+    public Resizes(
+            CoordinatorContext context,
+            Collection<Lane> all,
+            Savepoints savepoints,
+            Delays delays,
+            LongPredicate recordStop) {
+        this.context = context;
+        this.layout = context.layout();
+        this.ledger = context.ledger();
+        this.all = all;
+        this.lanes = PausingLanes.of(layout, all);
+        this.savepoints = savepoints;
+        this.delays = delays;
+        this.recordStop = recordStop;
+    }
+
+    /// Begins a resize. A size of 0 stays as it is. Asking again for the same sizes is harmless.
+    public CompletableFuture<ResizeRun> begin(Sizes asked) {
+        Sizes present = Sizes.of(layout.spec());
+        Sizes sizes = asked.orThoseOf(present);
+        ResizeRun last = settled();
+        if (last.state() != State.FAILED && last.sizes().equals(sizes)) {
+            return CompletableFuture.completedFuture(last);
+        }
+        if (last.state() != State.FAILED && last.state() != State.DONE) {
+            throw refused(
+                    "a resize to " + last.sizes() + " is under way; wait for it, or give `tidewater resize --cancel`");
+        }
+        if (sizes.equals(present)) {
+            return CompletableFuture.completedFuture(own());
+        }
+        sizes.whyNotAfter(present).or(this::obstacle).ifPresent(why -> {
+            throw refused(why);
+        });
+        doublings = 0;
+        return record(ResizeRun.of(last.incarnation() + 1, sizes, State.SAVING, last.lastPause()));
+    }
+
+    private Optional<String> obstacle() {
+        String instead = ", and so cannot be resized while it runs; restore a final savepoint, after which it can";
+        if (layout.spec().format() == Formats.FIRST) {
+            return Optional.of("the job was created by Tidewater 0.1.0" + instead);
+        }
+        if (!ledger.state().acceptances().isEmpty()) {
+            return Optional.of("the job has accepted a loss" + instead);
+        }
+        if (JobVersion.newestOf(ledger.state().upgrades()).fromMs()
+                > context.clock().wallMs()) {
+            return Optional.of("an upgrade has yet to begin; resize the job after that");
+        }
+        return Optional.ofNullable(savepoints.obstacle());
+    }
+
+    /// Gives up the resize under way. The job goes on as it was.
+    public CompletableFuture<ResizeRun> cancel() {
+        ResizeRun run = settled();
+        return switch (run.state()) {
+            case SAVING, DIVIDING, FOLLOWING -> record(run.in(State.FAILED, "it was cancelled"));
+            case DECIDED -> throw refused("the new layout is taking over already");
+            case DONE, FAILED -> throw refused("no resize is under way");
+        };
+    }
+
+    /// Refuses a change that only one of two layouts would get.
+    public void demandNone() {
+        State state = settled().state();
+        if (state != State.DONE && state != State.FAILED) {
+            throw refused("a resize is under way; wait for it, or give `tidewater resize --cancel`");
+        }
+    }
+
+    private ResizeRun settled() {
+        if (!isRecorded()) {
+            throw new RefusedException(
+                    RefusedException.Kind.NOT_LEADER, "the resize is taking a step; try again shortly");
+        }
+        return view();
+    }
+
+    private static RefusedException refused(String why) {
+        return new RefusedException(RefusedException.Kind.INVALID, why);
+    }
+
+    /// The last resize that was asked for, or else the job's own sizes.
+    public ResizeRun view() {
+        return requireNonNullElseGet(ledger.state().resize(), this::own);
+    }
+
+    private ResizeRun own() {
+        boolean isTakingOver = all.stream().anyMatch(lane -> lane.ledger().awaitsTakeover());
+        return ResizeRun.of(
+                layout.spec().incarnation(), Sizes.of(layout.spec()), isTakingOver ? State.DECIDED : State.DONE, 0);
+    }
+
+    /// What the driver is to act on. It divides the state and answers with [#onDivided], runs the successor's
+    /// coordinator, makes the successor the job once that is decided, and removes one that has failed.
+    public Optional<ResizeRun> recorded() {
+        return Optional.ofNullable(ledger.state().resize())
+                .filter(_ -> isRecorded())
+                .filter(run -> run.state() != State.DECIDED
+                        || recordStop.test(requireNonNull(run.pause()).wallMs()));
+    }
+
+    /// Any `failure` is in words for an operator.
+    public void onDivided(ResizeRun run, @Nullable String failure) {
+        if (isRecorded() && run.equals(view())) {
+            change(run.in(failure == null ? State.FOLLOWING : State.FAILED, failure));
+        }
+    }
+
+    /// Whether the lanes are to get no other order.
+    public boolean pausesLanes() {
+        return !isRecorded() || view().pause() != null;
+    }
+
+    private boolean isRecorded() {
+        return !ledger.hasUnread(ClusterRecord.ResizeChanged.class);
+    }
+
+    private CompletableFuture<ResizeRun> record(ResizeRun next) {
+        locating = null;
+        firstStopMs = Long.MAX_VALUE;
+        return ledger.decide(new ClusterRecord.ResizeChanged(next), () -> next);
+    }
+
+    private void change(ResizeRun next) {
+        var _ = record(next);
+    }
+
+    /// Takes the next step, if one is due.
+    public void review() {
+        ResizeRun run = ledger.state().resize();
+        if (run == null || !isRecorded()) {
+            return;
+        }
+        Pause pause = run.pause();
+        lanes.order(pause == null || pause.isRehearsal() ? null : pause, run.lastPause());
+        switch (run.state()) {
+            case SAVING -> save(run);
+            case FOLLOWING -> follow(run, exchange(run));
+            case FAILED -> savepoints.abandon(run.url());
+            case DIVIDING, DECIDED, DONE -> {}
+        }
+    }
+
+    private void save(ResizeRun run) {
+        SavepointRun saved = savepoints.takeOnce(run.url());
+        if (ledger.state().hasStopped()) {
+            change(run.in(State.FAILED, "the job has stopped at a final savepoint"));
+        } else if (saved != null && saved.state() == SavepointRun.State.WHOLE) {
+            change(run.savedAt(saved.timeMs()));
+        } else if (saved != null && saved.state() == SavepointRun.State.FAILED) {
+            change(run.in(State.FAILED, "its savepoint has failed: " + saved.reason()));
+        }
+    }
+
+    /// Gives the successor its orders, and returns its last report.
+    private ResizeBoard.Report exchange(ResizeRun run) {
+        ResizeBoard board = context.board().resize.successor();
+        if (board != null) {
+            board.post(new ResizeBoard.Orders(run, Succeeding.choicesIn(ledger.state())));
+        }
+        return board != null && board.report().incarnation() == run.incarnation()
+                ? board.report()
+                : new ResizeBoard.Report(run.incarnation(), false, 0, null);
+    }
+
+    private void follow(ResizeRun run, ResizeBoard.Report successor) {
+        String failure = lanes.whyApartSince(run.savedMs()).orElse(successor.failure());
+        Pause pause = run.pause();
+        if (failure != null) {
+            change(run.in(State.FAILED, failure));
+        } else if (pause != null) {
+            await(run, pause, successor.reached() == pause.id());
+        } else if (successor.isLevel() && context.clock().wallMs() >= restUntilMs) {
+            savepoints.holdSchedule();
+            if (savepoints.isIdle()) {
+                change(run.pausing(nextPause(run, true)));
+            }
+        }
+    }
+
+    private void await(ResizeRun run, Pause pause, boolean hasSuccessorReached) {
+        long wallMs = context.clock().wallMs();
+        if (lanes.hasAnyStopped(pause)) {
+            firstStopMs = Math.min(firstStopMs, wallMs);
+        }
+        String missed = lanes.whyMissed(pause).orElse(null);
+        boolean haveAllReached = hasSuccessorReached && lanes.haveReached(pause);
+        if (haveAllReached && locating == null) {
+            locating = locate();
+        }
+        if (hasSuccessorReached && pause.isRehearsal()) {
+            change(savepoints.isIdle() ? run.pausing(nextPause(run, false)) : run.in(State.FOLLOWING, null));
+        } else if (haveAllReached
+                && locating != null
+                && locating.ends().values().stream().allMatch(end -> end.state() == Future.State.SUCCESS)) {
+            change(run.decided(takeoverAt(pause, locating)));
+        } else if (missed != null || wallMs - Math.min(firstStopMs, pause.wallMs()) > PATIENCE_MS) {
+            doublings = Math.min(doublings + 1, MOST_DOUBLINGS);
+            restUntilMs = Savepoints.cutTimeMs(wallMs, doublings - 1);
+            String late = hasSuccessorReached ? "the present layout" : "the new layout";
+            change(run.in(
+                    State.FOLLOWING,
+                    requireNonNullElse(missed, late + " did not reach the last agreed time within a second")));
+        }
+    }
+
+    /// A bridge keeps its stage behind the clock, and every stage is to stop at the same moment.
+    private Pause nextPause(ResizeRun run, boolean isRehearsal) {
+        long nowMs = context.clock().wallMs();
+        long wallMs = Savepoints.cutTimeMs(nowMs, doublings);
+        Map<Integer, Long> timesMs = new TreeMap<>();
+        layout.stages().forEach(stage -> timesMs.put(stage.index(), Math.max(run.savedMs(), wallMs - lagMs(stage))));
+        return new Pause(Math.max(run.lastPause() + 1, nowMs), wallMs, timesMs, isRehearsal);
+    }
+
+    private long lagMs(Stage stage) {
+        if (layout.hasSourceTime(stage)) {
+            return delays.behindClockMs(new LaneId(stage.index(), 0));
+        }
+        return layout.stages().stream()
+                .filter(feeder -> feeder.channels().contains(new Channel.Exchange(stage.index())))
+                .mapToLong(this::lagMs)
+                .max()
+                .orElse(0);
+    }
+
+    /// Notes how far the bridges have copied, and then where the sources end.
+    private Locating locate() {
+        Locating found = new Locating(new TreeMap<>(), new TreeMap<>());
+        for (Lane lane : all) {
+            Stage stage = layout.stage(lane.id().stage());
+            if (stage.kind() == Stage.Kind.BRIDGE) {
+                found.bridged()
+                        .computeIfAbsent(stage.index(), _ -> new ArrayList<>())
+                        .add(lane.ledger().bridged());
+            } else if (stage.kind() == Stage.Kind.SOURCE) {
+                found.ends()
+                        .put(
+                                lane.id(),
+                                context.log()
+                                        .provenEnd(stage.partition(lane.id().index())));
+            }
+        }
+        return found;
+    }
+
+    private static Takeover takeoverAt(Pause pause, Locating found) {
+        Map<Integer, List<Long>> ends = new TreeMap<>();
+        found.ends()
+                .forEach((lane, end) -> ends.computeIfAbsent(lane.stage(), _ -> new ArrayList<>())
+                        .add(end.resultNow()));
+        return new Takeover(pause.timesMs(), ends, found.bridged());
+    }
+}

@@ -1,0 +1,66 @@
+package dev.tidewater.core.resize;
+
+import dev.tidewater.core.savepoint.SaveOrder;
+import org.jspecify.annotations.Nullable;
+
+/// A resize that was asked for, and what has become of it.
+///
+/// @param incarnation the successor's. No two runs of a job have the same.
+/// @param savedMs the time of its savepoint, once that is whole
+/// @param pause the one that stands, if any
+/// @param lastPause the highest id that any has had
+/// @param takeover null unless that is decided
+/// @param reason why it has failed, or else why its last step has to be done again
+public record ResizeRun(
+        int incarnation,
+        Sizes sizes,
+        State state,
+        long savedMs,
+        @Nullable Pause pause,
+        long lastPause,
+        @Nullable Takeover takeover,
+        @Nullable String reason) {
+
+    public enum State {
+        SAVING,
+
+        /// The leader writes the successor's first checkpoints, and adds it to the job's record.
+        DIVIDING,
+
+        /// The successor runs in silence.
+        FOLLOWING,
+
+        /// The former layout has stopped for good.
+        DECIDED,
+
+        /// Only the successor says so, once it has the output.
+        DONE,
+        FAILED
+    }
+
+    public static ResizeRun of(int incarnation, Sizes sizes, State state, long lastPause) {
+        return new ResizeRun(incarnation, sizes, state, 0, null, lastPause, null, null);
+    }
+
+    /// That of its savepoint.
+    public String url() {
+        return SaveOrder.RESIZE + incarnation;
+    }
+
+    /// Any pause ends with this.
+    public ResizeRun in(State next, @Nullable String why) {
+        return new ResizeRun(incarnation, sizes, next, savedMs, null, lastPause, null, why);
+    }
+
+    public ResizeRun savedAt(long timeMs) {
+        return new ResizeRun(incarnation, sizes, State.DIVIDING, timeMs, null, lastPause, null, null);
+    }
+
+    public ResizeRun pausing(Pause next) {
+        return new ResizeRun(incarnation, sizes, state, savedMs, next, next.id(), null, reason);
+    }
+
+    public ResizeRun decided(Takeover agreed) {
+        return new ResizeRun(incarnation, sizes, State.DECIDED, savedMs, pause, lastPause, agreed, null);
+    }
+}

@@ -1,0 +1,252 @@
+package dev.tidewater.core.resize;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.Cost;
+import dev.tidewater.core.log.FenceMemory;
+import dev.tidewater.core.log.Header;
+import dev.tidewater.core.log.Landmark;
+import dev.tidewater.core.log.Landmarks;
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.LogReader;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/// The log as a resized job sees it. An added lane begins in a former partition; see [Splice]. Until the takeover, the
+/// added partitions seem empty, since they do not exist, and nothing reaches a source.
+public final class SplicedLog implements Log {
+    /// What it drops does not count as appended.
+    private final class Muted implements Appender {
+        private final Partition partition;
+        private @Nullable Appender opened;
+
+        Muted(Partition partition) {
+            this.partition = partition;
+        }
+
+        private @Nullable Appender open() {
+            if (opened == null && takeover() != null) {
+                opened = log.appender(partition);
+            }
+            return opened;
+        }
+
+        @Override
+        public void append(Slice key, Slice value, Header... headers) {
+            Appender appender = open();
+            if (appender != null) {
+                appender.append(key, value, headers);
+            }
+        }
+
+        @Override
+        public void connect() {
+            Appender appender = open();
+            if (appender != null) {
+                appender.connect();
+            }
+        }
+
+        @Override
+        public void hurry() {
+            Appender appender = open();
+            if (appender != null) {
+                appender.hurry();
+            }
+        }
+
+        @Override
+        public long appended() {
+            Appender appender = open();
+            return appender != null ? appender.appended() : 0;
+        }
+
+        @Override
+        public long acknowledged() {
+            Appender appender = open();
+            return appender != null ? appender.acknowledged() : 0;
+        }
+
+        @Override
+        public long backlogBytes() {
+            Appender appender = open();
+            return appender != null ? appender.backlogBytes() : 0;
+        }
+    }
+
+    private final Log log;
+    private final Resizing resizing;
+    private final Supplier<@Nullable Takeover> learnt;
+
+    /// Their stages, by topic.
+    private final Map<String, Integer> sources = new HashMap<>();
+
+    private final Map<Partition, Muted> muted = new HashMap<>();
+
+    private SplicedLog(Log log, Layout layout, Resizing resizing, Supplier<@Nullable Takeover> learnt) {
+        this.log = log;
+        this.resizing = resizing;
+        this.learnt = learnt;
+        layout.stages().stream()
+                .filter(stage -> stage.kind() == Stage.Kind.SOURCE)
+                .forEach(stage -> sources.put(stage.topic(), stage.index()));
+    }
+
+    /// That is `log` itself for a job that was never resized.
+    ///
+    /// @param learnt gives a takeover that has come since the layout was read
+    public static Log over(Log log, Layout layout, Supplier<@Nullable Takeover> learnt) {
+        Resizing resizing = layout.spec().resizing();
+        return resizing == null ? log : new SplicedLog(log, layout, resizing, learnt);
+    }
+
+    private @Nullable Takeover takeover() {
+        return resizing.takeover() != null ? resizing.takeover() : learnt.get();
+    }
+
+    @Override
+    public LogReader read(Partition partition, long offset, Isolation isolation) {
+        return read(partition, offset, isolation, null);
+    }
+
+    @Override
+    public LogReader read(Partition partition, long offset, Isolation isolation, @Nullable Landmark seen) {
+        if (offset >= 0) {
+            return log.read(partition, offset, isolation, seen);
+        }
+        LaneId lane = new LaneId(requireNonNull(sources.get(partition.topic())), partition.index());
+        Partition former = new Partition(partition.topic(), partition.index() % resizing.formerLanes());
+        return new SplicedReader(
+                log.read(former, Splice.inPartition(offset), isolation),
+                () -> {
+                    Takeover known = takeover();
+                    return known == null ? Long.MAX_VALUE : known.endFor(lane);
+                },
+                () -> log.read(partition, 0, isolation, seen));
+    }
+
+    @Override
+    public Appender appender(Partition partition) {
+        return sources.containsKey(partition.topic()) && takeover() == null
+                ? muted.computeIfAbsent(partition, Muted::new)
+                : log.appender(partition);
+    }
+
+    private CompletableFuture<Long> endOf(Partition partition, Function<Partition, CompletableFuture<Long>> ask) {
+        boolean isMissing = takeover() == null
+                && sources.containsKey(partition.topic())
+                && partition.index() >= resizing.formerLanes();
+        return isMissing ? CompletableFuture.completedFuture(0L) : ask.apply(partition);
+    }
+
+    @Override
+    public CompletableFuture<Long> endOffset(Partition partition) {
+        return endOf(partition, log::endOffset);
+    }
+
+    @Override
+    public CompletableFuture<Long> provenEnd(Partition partition) {
+        return endOf(partition, log::provenEnd);
+    }
+
+    @Override
+    public CompletableFuture<Long> leadersEnd(Partition partition) {
+        return endOf(partition, log::leadersEnd);
+    }
+
+    @Override
+    public CompletableFuture<Long> fence(Partition partition, long producerId) {
+        return log.fence(partition, producerId);
+    }
+
+    @Override
+    public int partitions(String topic) {
+        return log.partitions(topic);
+    }
+
+    @Override
+    public long partitionsAgeMs(String topic) {
+        return log.partitionsAgeMs(topic);
+    }
+
+    @Override
+    public long producerId() {
+        return log.producerId();
+    }
+
+    @Override
+    public Landmarks landmarks() {
+        return log.landmarks();
+    }
+
+    @Override
+    public void recountPartitions() {
+        log.recountPartitions();
+    }
+
+    @Override
+    public FenceMemory fenceMemory() {
+        return log.fenceMemory();
+    }
+
+    @Override
+    public @Nullable String failure() {
+        return log.failure();
+    }
+
+    @Override
+    public boolean hasHeardAllBrokers(long withinMs) {
+        return log.hasHeardAllBrokers(withinMs);
+    }
+
+    @Override
+    public long stalledMs() {
+        return log.stalledMs();
+    }
+
+    @Override
+    public List<String> silentFollowers() {
+        return log.silentFollowers();
+    }
+
+    @Override
+    public long throttledMs() {
+        return log.throttledMs();
+    }
+
+    @Override
+    public long fetchedBytes() {
+        return log.fetchedBytes();
+    }
+
+    @Override
+    public Map<Cost, Long> takeCosts() {
+        return log.takeCosts();
+    }
+
+    @Override
+    public long clockOffsetMs() {
+        return log.clockOffsetMs();
+    }
+
+    @Override
+    public Map<Integer, Long> clockOffsetsMs() {
+        return log.clockOffsetsMs();
+    }
+
+    @Override
+    public boolean knowsClock() {
+        return log.knowsClock();
+    }
+}

@@ -1,0 +1,31 @@
+package dev.tidewater.core.resize;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.bridge.Progress;
+import dev.tidewater.core.model.LaneId;
+import java.util.List;
+import java.util.Map;
+
+/// Where a resized job's work begins, and that of its former layout ends. All maps go by stage, and lists by lane.
+///
+/// @param timesMs the former layout has sent all output from before these, and no other
+/// @param ends where the former lanes of the sources ended once that was so
+/// @param bridged how far the ferries had copied to before those ends
+public record Takeover(
+        Map<Integer, Long> timesMs, Map<Integer, List<Long>> ends, Map<Integer, List<Progress>> bridged) {
+    public long timeMs(int stage) {
+        return requireNonNull(timesMs.get(stage));
+    }
+
+    /// That of the former lane which had a lane's keys.
+    public long endFor(LaneId lane) {
+        List<Long> former = requireNonNull(ends.get(lane.stage()));
+        return former.get(lane.index() % former.size());
+    }
+
+    public Progress progressOf(LaneId lane) {
+        List<Progress> ferries = bridged.get(lane.stage());
+        return ferries == null ? Progress.NONE : ferries.get(lane.index());
+    }
+}

@@ -1,0 +1,32 @@
+# Resizing a running job
+
+A final savepoint and a restore can change a job's size, but output waits while all state is copied twice. That is 36 s for 10 GiB, and hours for 6 TB. The aim is a wait of 2 s at any size.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Stop, and let the new bins share the old bins' files | Timers and open windows must still be divided during the stop, and every bin starts cold. Each file keeps other bins' keys until it is merged. |
+| Copy in rounds, and stop for the last difference | The last round holds every key that was active, and all timers. It needs a difference of two checkpoints, which merges hide. The bins start cold. |
+| Add the new layout as further stages of the same job | A change of wiring restarts the coordinators and reloads all bins, which took 3.5 s in a tiny job. It would be needed twice. |
+| Restore a second job, with a secret of its own, and keep it silent | It makes its own copies and frontiers. A bridged record could then be late for one job and in time for the other, and would be lost or counted twice without a trace. It also needs its partitions from the start, and producers would write to them while the first job still has the output. |
+| Have the second job read the source through a bridge | All input would be copied for good, and the problem of late records stays. |
+| Have a silent successor read the job's own lanes | Chosen. |
+
+## The design
+
+A bin's state follows from its lane's records alone. So a successor that reads the *same* records, with the same copies, frontiers, rulings and table log, has the same state by construction. It keeps the job's secret, sources and versions.
+It has its own ledgers, exchanges and checkpoints, and is otherwise an ordinary job, so takeovers and standbys need nothing new. Until it takes over, it writes no record to a source or a sink.
+
+- **The start.** The savepoint of a resize keeps the records that wait in a source, and the marks by which repeated copies are dropped. The successor begins at the very offset where each lane was cut.
+- **More lanes.** With four times as many, the keys of lane 9 were all in lane 1. So lane 9 reads partition 1 and passes over the other keys, up to an offset that the takeover names, and then goes on in partition 9.
+  We call that a *splice*. The partitions are added only after the takeover, so a resize that is given up leaves no trace.
+- **Offsets before a splice are negative.** A lane's offsets must rise, and a new partition begins at 0. Raising the later offsets instead would have reached trimming, `verify`, savepoints and users' messages for good.
+- **The takeover** reuses the stop of a final savepoint, without its files. Both layouts pause at one time. When every bin of both has reached it, and the old ones' output is acknowledged, one record in the old cluster's ledger decides.
+  If that takes over a second, the pause is lifted and tried again later. The successor first rehearses a pause alone, which is the test of whether it is level and warm.
+- **Each stage has its own time.** A bridge with an hour of lateness is an hour behind, and one time for all would stop the other sources for that hour. A later stage takes the least time of those that feed it.
+- **Sinks keep their partitions.** Lane 9 writes to partition 1, which is why lanes grow by whole multiples.
+
+What is not in a lane cannot be followed. An input that either layout rejects by a decision in its ledger makes the resize fail. A job that has accepted a loss is refused, since its lanes hold records that only its own ledgers tell it to pass over.

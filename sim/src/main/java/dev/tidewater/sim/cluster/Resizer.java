@@ -1,0 +1,104 @@
+package dev.tidewater.sim.cluster;
+
+import dev.tidewater.core.coordinator.Coordinator;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.resize.ResizeRun;
+import dev.tidewater.core.resize.Successor;
+import dev.tidewater.core.resize.Takeover;
+import dev.tidewater.sim.world.Scheduler;
+import dev.tidewater.state.savepoint.Savepoint;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// Does for one resize what a real node's threads do. The successor has machines of its own, so that faults can strike
+/// the two layouts apart. Only the coordinators with the same number count as one process.
+public final class Resizer {
+    private final Cluster former;
+    private final World world;
+    private final Consumer<Cluster> onStart;
+    private @Nullable Cluster successor;
+    private int lastIncarnation;
+    private boolean isRecorded;
+
+    /// @param onStart is given each successor, since a resize that fails may be asked for again
+    public Resizer(Cluster former, Consumer<Cluster> onStart) {
+        this.former = former;
+        this.world = former.world();
+        this.onStart = onStart;
+        world.scheduler().every(50 * Scheduler.MS, this::look);
+    }
+
+    /// The successor, once the job's record names it as the job.
+    public Optional<Cluster> result() {
+        return Optional.ofNullable(successor).filter(_ -> isRecorded);
+    }
+
+    private void look() {
+        for (int index = 0; index < former.coordinators().size() && !isRecorded; index++) {
+            CoordinatorNode node = former.coordinators().get(index);
+            if (node.leads()) {
+                node.run(leader -> {
+                    if (leader.isLeader() && !isRecorded) {
+                        leader.resizes().recorded().ifPresent(run -> act(node, leader, run));
+                    }
+                });
+            } else if (successor != null) {
+                successor.coordinators().get(index).kill();
+            }
+        }
+    }
+
+    private void act(CoordinatorNode node, Coordinator leader, ResizeRun run) {
+        if (run.incarnation() < lastIncarnation) {
+            return;
+        }
+        if (successor != null && (run.state() == ResizeRun.State.FAILED || run.incarnation() > lastIncarnation)) {
+            successor.nodes().forEach(Node::kill);
+            successor = null;
+        }
+        if (run.state() == ResizeRun.State.DIVIDING) {
+            if (run.incarnation() > lastIncarnation) {
+                divide(run);
+            }
+            leader.resizes().onDivided(run, null);
+        } else if (successor != null && run.takeover() != null) {
+            record(successor, run.takeover());
+        } else if (successor != null) {
+            CoordinatorNode twin =
+                    successor.coordinators().get(former.coordinators().indexOf(node));
+            twin.start();
+            node.board().setSuccessor(twin.board());
+        }
+    }
+
+    private void divide(ResizeRun run) {
+        try {
+            Savepoint savepoint = Savepoint.open(former.archive().at(run.url()));
+            JobSpec spec = Successor.of(former.recorded(), run, savepoint.id(), savepoint.job(), world::ends);
+            successor = new Cluster(
+                    world.restored(new Layout(world.layout().graph(), spec), savepoint, spec.inheritance()));
+            lastIncarnation = run.incarnation();
+            onStart.accept(successor);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /// Each process reads the record in its own time, and some of the former layout's run on for long.
+    private void record(Cluster job, Takeover agreed) {
+        isRecorded = true;
+        job.takeOver(new Layout(
+                world.layout().graph(), Successor.takingOver(job.recorded().spec(), agreed)));
+        former.nodes()
+                .forEach(node -> world.scheduler().after(world.dice().scale(1, 20_000) * Scheduler.MS, node::kill));
+        job.coordinators()
+                .forEach(node -> world.scheduler().after(world.dice().scale(1, 500) * Scheduler.MS, () -> {
+                    node.start();
+                    node.board().takeOver(agreed);
+                }));
+    }
+}
