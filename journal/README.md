@@ -101,6 +101,7 @@ All of these are for correctness.
 | [Inputs that Kafka's producer doubled](doubled-inputs.md) | The cause is in that client, and two of its settings exclude it. |
 | [Brokers with empty or old disks](broker-disks.md) | Disks are compared before Kafka starts, and what is missing is copied. |
 | [A slow broker](slow-brokers.md) | Coordinators compare the brokers' answers and logs, and reorder replicas so that a slow one leads nothing. |
+| [Sending on a beat](beat.md) | All writers fetch at the same moments, whose spacing follows their number, and each fetch leads to one append. |
 | [Placing partitions](placing-partitions.md) | A lane's partitions share one trio of brokers and one leader. Exchanges and windows get another trio. |
 | [A log that has gone back](gone-back.md) | Each reader looks for its last batch after a change of leader, and the store keeps landmarks. |
 | [Stops that outlast the sinks' retention](long-stops.md) | A stopping writer records its cuts. |

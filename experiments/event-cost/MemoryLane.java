@@ -1,5 +1,6 @@
 package dev.tidewater.kafka;
 
+import org.apache.kafka.common.compress.Compression;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.*;
 import java.nio.ByteBuffer;
@@ -28,7 +29,7 @@ public final class MemoryLane implements Appender, LogReader {
 
     /// Ends the open batch, and returns how many are stored.
     public int seal() {
-        var records = open.seal(1, 0, 1_800_000_000_000L);
+        var records = open.seal(1, 0, 1_800_000_000_000L, Compression.NONE);
         if (keeps) records.batches().forEach(each -> each.setMaxTimestamp(TimestampType.LOG_APPEND_TIME, stampMs));
         ByteBuffer batch = records.buffer();
         if (keeps) stored.add(ByteBuffer.allocateDirect(batch.remaining()).put(batch).flip());

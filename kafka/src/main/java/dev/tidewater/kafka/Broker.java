@@ -8,6 +8,7 @@ final class Broker {
     final int port;
     final Addresses addresses;
     final Dialer dialer;
+    final BurstWindow burst = new BurstWindow();
     final Pool produce;
     /// For the appenders that are kept apart.
     final Pool express;

@@ -2,7 +2,7 @@ package dev.tidewater.kafka;
 
 import static dev.tidewater.kafka.LoopTime.MS;
 
-/// How many bytes of gathered output one log may have in flight.
+/// How many bytes of gathered output one log may have in flight to one broker.
 ///
 /// When windows close, every writer has megabytes to send in the same millisecond. Sent at once, they queue on the
 /// brokers' links, ahead of every event. So the window shrinks while round trips take much longer than usual, and
@@ -102,7 +102,7 @@ final class BurstWindow {
         return queuedNs < (windowBytes < fairBytes ? Math.max(usualNs, LEAST_ALLOWANCE_NS) : LEAST_ALLOWANCE_NS / 3);
     }
 
-    /// When the log last acknowledged a batch. Output that waits only for the window has not stalled since then.
+    /// When the broker last acknowledged a batch. Output that waits only for the window has not stalled since then.
     long answeredNs() {
         return answeredNs;
     }

@@ -37,6 +37,9 @@ public final class ClientProperties {
         if (name.equals(KafkaConfig.BROKER_KEEPS_MARKERS) && !value.matches("(?i)true|false")) {
             throw new IllegalArgumentException("expected true or false");
         }
+        if (name.equals(KafkaConfig.COMPRESSION) && !value.matches("none|gzip|snappy|lz4|zstd")) {
+            throw new IllegalArgumentException("expected none, gzip, snappy, lz4 or zstd");
+        }
         ConfigDef.ConfigKey known = AdminClientConfig.configDef().configKeys().get(name);
         if (known == null || value.contains("${")) {
             return;

@@ -34,9 +34,6 @@ final class Fetcher {
     /// How long after their common end the empty polls are taken to have returned.
     private static final long REGROUP_NS = 3 * MS;
 
-    /// A handoff waits for several of a ledger's records in a row.
-    private static final long LEDGER_INTERVAL_NS = MS;
-
     private static final int MIN_PARTITION_BYTES = 64 << 10;
     private static final int MAX_PARTITION_BYTES = 1 << 20;
 
@@ -45,7 +42,9 @@ final class Fetcher {
     private final Routes routes;
     private final OffsetQueries offsets;
     private final LoopTime time;
-    private final long intervalNs;
+    /// A handoff waits for several of a ledger's records in a row.
+    private final Cadence ledgers = new Cadence(MS);
+
     private final int bufferBytes;
     private final BufferSupplier codecBuffers = BufferSupplier.create();
     private final List<KafkaReader> readers = new ArrayList<>();
@@ -61,7 +60,6 @@ final class Fetcher {
         this.offsets = offsets;
         this.time = network.time;
         this.markerDefect = new MarkerDefect(routes, time);
-        this.intervalNs = config.fetchIntervalNs();
         this.bufferBytes = config.fetchBufferBytes();
     }
 
@@ -113,6 +111,16 @@ final class Fetcher {
         return bytes;
     }
 
+    /// Whether input that is wanted at once has been fetched, and not yet passed.
+    boolean holdsInput() {
+        for (KafkaReader reader : readers) {
+            if (reader.holdsInput()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /// How many readers have met a gap.
     int gaps() {
         return gaps;
@@ -123,7 +131,7 @@ final class Fetcher {
         for (KafkaReader reader : readers) {
             if (reader.source(mayFetchAhead) != null) {
                 ready.add(reader);
-                if (reader.isDue(reader.isolation == Isolation.COMMITTED ? intervalNs : LEDGER_INTERVAL_NS)) {
+                if (reader.isDue(reader.isolation == Isolation.COMMITTED ? network.cadence : ledgers)) {
                     due.add(reader);
                 }
             }

@@ -1,6 +1,7 @@
 package dev.tidewater.kafka;
 
 import static dev.tidewater.kafka.LoopTime.MS;
+import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Header;
@@ -11,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -21,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 final class KafkaAppender implements Appender {
     private static final long RETRY_NS = 20 * MS;
     private static final int SMALL_BATCH_BYTES = 16 << 10;
-    private static final int GATHERED_ROUND_TRIPS = 6;
-    private static final long LONGEST_GATHERING_NS = 80 * MS;
     /// A greater backlog goes unpaced, since it is about to make its writer's events wait.
     private static final int MOST_PACED_BYTES = 3 << 20;
 
@@ -33,6 +33,7 @@ final class KafkaAppender implements Appender {
     private @Nullable OutgoingBatch newest;
     private @Nullable SendGuard guard;
     private @Nullable LongPredicate gate;
+    private Compression compression = Compression.NONE;
     private long appended;
     private long acknowledged;
     private long backlogBytes;
@@ -50,7 +51,9 @@ final class KafkaAppender implements Appender {
     private long acknowledgedNs;
     private long gatherUntilNs;
     private boolean inFlight;
-    /// What the batch in flight takes of the burst window.
+    /// That broker's, and what the batch takes of it.
+    private @Nullable BurstWindow window;
+
     private int pacedBytes;
 
     private boolean isActive;
@@ -136,6 +139,7 @@ final class KafkaAppender implements Appender {
     @Override
     public void guard(Supplier<CompletableFuture<Void>> confirm) {
         guard = new SendGuard(this, producer.sources, confirm);
+        compression = producer.compression;
     }
 
     @Override
@@ -195,8 +199,18 @@ final class KafkaAppender implements Appender {
             return Long.MAX_VALUE;
         }
         OutgoingBatch oldest = batches.getFirst();
-        boolean waitsForWindow = gathers && !oldest.isSealed() && route.leader != null && producer.burst.isFull();
-        return Math.max(oldest.openedNs, waitsForWindow ? producer.burst.answeredNs() : acknowledgedNs);
+        if (gathers && !oldest.isSealed() && route.leader != null && route.leader.burst.isFull()) {
+            return Math.max(oldest.openedNs, route.leader.burst.answeredNs());
+        }
+        return Math.max(oldest.openedNs, acknowledgedNs);
+    }
+
+    /// Whether all that it has is one batch, which is younger than this and in no hurry.
+    boolean isHeld(long holdNs) {
+        return holdNs > 0
+                && batches.size() == 1
+                && acknowledged >= hurriedThrough
+                && !time.reached(batches.getFirst().openedNs + holdNs);
     }
 
     /// The broker to send a batch to now, if there is both.
@@ -211,7 +225,9 @@ final class KafkaAppender implements Appender {
             return null;
         }
         if (isPaced()
-                && (producer.burst.isFull() || (backlogBytes < SMALL_BATCH_BYTES && !time.reached(gatherUntilNs)))) {
+                && route.leader != null
+                && (route.leader.burst.isFull()
+                        || (backlogBytes < SMALL_BATCH_BYTES && !time.reached(gatherUntilNs)))) {
             return null;
         }
         return time.reached(notBeforeNs) ? route.leader : null;
@@ -227,14 +243,16 @@ final class KafkaAppender implements Appender {
     /// @param mostBytes may be passed by one record, and by a batch that has been sent before
     MemoryRecords send(long producerId, int mostBytes) {
         boolean paced = isPaced();
+        BurstWindow burst = requireNonNull(route.leader).burst;
+        window = burst;
         OutgoingBatch oldest = batches.getFirst();
         int size = oldest.isSealed() || oldest.count() == 1 ? oldest.size() : Math.min(oldest.size(), mostBytes);
-        size = paced ? producer.burst.admit(size, backlogBytes, time.nowNs()) : size;
+        size = paced ? burst.admit(size, backlogBytes, time.nowNs()) : size;
         if (size < oldest.size() || !oldest.isWhole()) {
             cutOldest(size);
         }
         pacedBytes = paced ? batches.getFirst().size() : 0;
-        producer.burst.onSent(pacedBytes);
+        burst.onSent(pacedBytes);
         inFlight = true;
         sentNs = time.nowNs();
         sentTo = route.leaderId;
@@ -243,7 +261,7 @@ final class KafkaAppender implements Appender {
         if (guard != null) {
             guard.onSent(producerId, sequence);
         }
-        return batches.getFirst().seal(producerId, sequence, System.currentTimeMillis());
+        return batches.getFirst().seal(producerId, sequence, System.currentTimeMillis(), compression);
     }
 
     private void cutOldest(int size) {
@@ -267,7 +285,7 @@ final class KafkaAppender implements Appender {
 
     private void onReturned() {
         inFlight = false;
-        producer.burst.onReturned(pacedBytes);
+        requireNonNull(window).onReturned(pacedBytes);
         pacedBytes = 0;
     }
 
@@ -322,10 +340,10 @@ final class KafkaAppender implements Appender {
         }
         OutgoingBatch batch = batches.getFirst();
         acknowledgedNs = time.nowNs();
-        producer.burst.onAcknowledged(sentNs, acknowledgedNs);
+        requireNonNull(window).onAcknowledged(sentNs, acknowledgedNs);
         // The rest of a burst is no trickle.
         gatherUntilNs = batch.bytes.length() < SMALL_BATCH_BYTES
-                ? sentNs + Math.min((time.nowNs() - sentNs) * GATHERED_ROUND_TRIPS, LONGEST_GATHERING_NS)
+                ? producer.cadence.trickleAfter(sentNs, acknowledgedNs - sentNs)
                 : 0;
         acknowledged += batch.count();
         acknowledgedEnd = baseOffset + batch.count();

@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.config.ConfigDef;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +31,12 @@ public record KafkaConfig(
     /// The least time between two produce requests to one broker. A lone record does not wait.
     public static final String LINGER_US = "tidewater.linger.us";
 
-    /// About the least time between two fetches of input, for a reader that has caught up. In place of 1 ms, 4 ms
-    /// saves up to a quarter of all requests and wake-ups, but adds 2 to 3 ms to the median latency and as much or
-    /// more to p99. The default favours latency. Raise it where brokers are short of CPU.
-    /// See `journal/requests.md`.
+    /// The codec of the sinks' batches, as in Kafka's own producer. It saves the brokers' links and disks, but costs
+    /// workers and brokers CPU, so it is off. Set it where links or disks are the limit. See `journal/beat.md`.
+    public static final String COMPRESSION = ProducerConfig.COMPRESSION_TYPE_CONFIG;
+
+    /// The shortest beat, whatever the cluster's size. A longer one saves requests and wake-ups, and adds half of its
+    /// length to the median latency. Raise it where brokers are short of CPU. See `journal/beat.md`.
     public static final String FETCH_INTERVAL_US = "tidewater.fetch.interval.us";
 
     /// How many fetched bytes one log may hold before it stops fetching ahead.
@@ -70,6 +74,7 @@ public record KafkaConfig(
 
     static final Set<String> OWN_PROPERTIES = Set.of(
             LINGER_US,
+            COMPRESSION,
             FETCH_INTERVAL_US,
             FETCH_BUFFER_BYTES,
             PRODUCE_CONNECTIONS,
@@ -124,7 +129,7 @@ public record KafkaConfig(
         Map<String, Object> client = new HashMap<>();
         properties.forEach((name, value) ->
                 client.put(name.startsWith(PLUGIN_PREFIX) ? name.substring(PLUGIN_PREFIX.length()) : name, value));
-        client.keySet().removeIf(name -> name.startsWith("tidewater."));
+        client.keySet().removeIf(name -> name.startsWith("tidewater.") || name.equals(COMPRESSION));
         client.put(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG, bootstrap);
         return client;
     }
@@ -158,6 +163,10 @@ public record KafkaConfig(
 
     long lingerNs() {
         return TimeUnit.MICROSECONDS.toNanos(number(LINGER_US, 1000, 0));
+    }
+
+    Compression compression() {
+        return Compression.of(properties.getOrDefault(COMPRESSION, "none")).build();
     }
 
     long fetchIntervalNs() {

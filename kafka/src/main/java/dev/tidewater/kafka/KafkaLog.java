@@ -3,6 +3,7 @@ package dev.tidewater.kafka;
 import static dev.tidewater.kafka.LoopTime.MS;
 
 import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.Beat;
 import dev.tidewater.core.log.Cost;
 import dev.tidewater.core.log.FenceMemory;
 import dev.tidewater.core.log.Landmark;
@@ -12,6 +13,7 @@ import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.kafka.replicas.ReplicaMap;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -68,6 +70,7 @@ public final class KafkaLog implements Log, AutoCloseable {
                 offsets,
                 time,
                 config.fencing() == Fencing.MARKER ? direct::askFor : transactionMarkers::askFor);
+        keep(Beat.of(1));
     }
 
     /// Blocks until Kafka has given a fresh producer id.
@@ -97,7 +100,7 @@ public final class KafkaLog implements Log, AutoCloseable {
         time.catchUp();
         long deadlineNs = time.nowNs() + Math.min(timeoutNs, Long.MAX_VALUE / 2);
         int gaps = fetcher.gaps();
-        send();
+        send(timeoutNs == 0);
         boolean done;
         do {
             long waitNs = woken.get() ? 0 : Math.min(deadlineNs, time.wakeNs()) - time.nowNs();
@@ -107,15 +110,16 @@ public final class KafkaLog implements Log, AutoCloseable {
                 routes.refreshSoon();
             }
             if (arrived || timeoutNs > 0) {
-                send();
+                send(timeoutNs == 0);
             }
             done = arrived || time.nowNs() >= deadlineNs || fetcher.gaps() != gaps;
         } while (!woken.getAndSet(false) && !done && !Thread.currentThread().isInterrupted());
     }
 
-    private void send() {
+    /// @param isBusy whether the caller goes on at once, perhaps with more of the input that it has
+    private void send(boolean isBusy) {
         if (identity.producerId() >= 0) {
-            producer.step(identity.producerId());
+            producer.step(identity.producerId(), isBusy && fetcher.holdsInput() ? network.cadence.holdNs() : 0);
         }
         fences.step();
         landmarks.step();
@@ -274,6 +278,12 @@ public final class KafkaLog implements Log, AutoCloseable {
     @Override
     public long throttledMs() {
         return network.throttles.recentNs(time.exactNs()) / MS;
+    }
+
+    @Override
+    public void keep(Beat beat) {
+        Instant wall = Instant.now().plusMillis(clockOffsetMs());
+        network.cadence.keep(beat, Duration.between(Instant.EPOCH, wall).toNanos() - time.exactNs());
     }
 
     @Override

@@ -171,6 +171,10 @@ final class KafkaReader implements LogReader {
         return records.heldBytes();
     }
 
+    boolean holdsInput() {
+        return isolation == Isolation.COMMITTED && gatherNs == 0 && records.position() < records.fetchOffset();
+    }
+
     long lastDataNs() {
         return lastDataNs;
     }
@@ -249,9 +253,9 @@ final class KafkaReader implements LogReader {
 
     /// Whether it has rested enough to be worth a request of its own. One that gathers rests for longer than others,
     /// so as to ride with them.
-    boolean isDue(long intervalNs) {
-        long dueNs = gatherNs > 0 ? answeredNs + Math.max(gatherNs, intervalNs) : askedNs + intervalNs;
-        return !hasCaughtUp() || time.reached(dueNs - intervalNs / 4, dueNs);
+    boolean isDue(Cadence cadence) {
+        long dueNs = gatherNs > 0 ? answeredNs + Math.max(gatherNs, cadence.leastNs) : cadence.fetchAfter(askedNs);
+        return !hasCaughtUp() || time.reached(dueNs - cadence.slackNs(), dueNs);
     }
 
     /// Whether an offset that was out of range is no reason to stop.

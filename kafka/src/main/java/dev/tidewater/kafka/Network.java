@@ -39,6 +39,7 @@ final class Network implements AutoCloseable {
     private static final long WARNING_INTERVAL_NS = 10 * SECOND;
 
     final LoopTime time;
+    final Cadence cadence;
     final Throttles throttles = new Throttles();
     final String clientId;
     final ConnectionSettings settings;
@@ -60,6 +61,7 @@ final class Network implements AutoCloseable {
 
     Network(KafkaConfig config, LoopTime time) {
         this.time = time;
+        this.cadence = new Cadence(config.fetchIntervalNs());
         this.config = config;
         this.clientId = config.properties().getOrDefault(AdminClientConfig.CLIENT_ID_CONFIG, "tidewater");
         this.produceConnections = config.produceConnections();

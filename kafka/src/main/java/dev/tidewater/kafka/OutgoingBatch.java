@@ -5,14 +5,25 @@ import static org.apache.kafka.common.utils.internals.ByteUtils.sizeOfVarint;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.Slice;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.jspecify.annotations.Nullable;
 
 /// A record batch, written in place. Once sealed it never changes, so that every retry sends the same bytes.
 final class OutgoingBatch {
     /// A batch stops growing here, below the 1 MiB that a source takes. A larger record gets a batch to itself.
     static final int FULL_BYTES = 900_000;
+
+    /// A smaller batch gains too little. One that is more than full stays as it is too, since it might grow past its
+    /// topic's limit.
+    private static final int LEAST_COMPRESSED_BYTES = 1 << 10;
 
     /// Writers never raise their epoch. Doing so would undo a fence.
     static final short EPOCH = 0;
@@ -20,7 +31,7 @@ final class OutgoingBatch {
     final ByteWriter bytes;
     final long openedNs;
     private int count;
-    private boolean sealed;
+    private @Nullable ByteBuffer sealed;
     /// How many records [#cut] has taken from the front, and where the rest start.
     private int taken;
 
@@ -43,7 +54,7 @@ final class OutgoingBatch {
     }
 
     boolean hasRoomFor(int payloadBytes) {
-        return !sealed && bytes.length() + payloadBytes <= FULL_BYTES;
+        return !isSealed() && bytes.length() + payloadBytes <= FULL_BYTES;
     }
 
     /// Returns how many bytes the batch grew by.
@@ -83,7 +94,7 @@ final class OutgoingBatch {
     }
 
     boolean isSealed() {
-        return sealed;
+        return sealed != null;
     }
 
     /// Whether it can be sealed. After a cut, its records' numbers no longer start at 0.
@@ -109,15 +120,19 @@ final class OutgoingBatch {
     ///
     /// @param wallMs never an input's time: brokers forget a producer whose latest stamp is old, and then take a
     ///     retry for a new batch
-    MemoryRecords seal(long producerId, int firstSequence, long wallMs) {
-        ByteBuffer batch = ByteBuffer.wrap(bytes.array(), 0, bytes.length());
-        if (!sealed) {
-            sealed = true;
+    MemoryRecords seal(long producerId, int firstSequence, long wallMs, Compression wanted) {
+        if (sealed == null) {
+            boolean isWorthIt = bytes.length() >= LEAST_COMPRESSED_BYTES && bytes.length() <= FULL_BYTES;
+            Compression compression = isWorthIt ? wanted : Compression.NONE;
+            ByteBuffer batch = compression.type() == CompressionType.NONE
+                    ? ByteBuffer.wrap(bytes.array(), 0, bytes.length())
+                    : compressed(compression);
+            sealed = batch;
             batch.putLong(0, 0)
-                    .putInt(BatchFormat.LENGTH, bytes.length() - BatchFormat.LEADER_EPOCH)
+                    .putInt(BatchFormat.LENGTH, batch.limit() - BatchFormat.LEADER_EPOCH)
                     .putInt(BatchFormat.LEADER_EPOCH, -1)
                     .put(BatchFormat.MAGIC, BatchFormat.VERSION)
-                    .putShort(BatchFormat.ATTRIBUTES, (short) 0)
+                    .putShort(BatchFormat.ATTRIBUTES, compression.type().id)
                     .putInt(BatchFormat.LAST_OFFSET_DELTA, count - 1)
                     .putLong(BatchFormat.FIRST_TIME, wallMs)
                     .putLong(BatchFormat.MAX_TIME, wallMs)
@@ -125,9 +140,21 @@ final class OutgoingBatch {
                     .putShort(BatchFormat.PRODUCER_EPOCH, EPOCH)
                     .putInt(BatchFormat.FIRST_SEQUENCE, firstSequence)
                     .putInt(BatchFormat.COUNT, count);
-            batch.putInt(BatchFormat.CRC, BatchFormat.checksum(bytes.array(), 0, bytes.length()));
+            batch.putInt(BatchFormat.CRC, BatchFormat.checksum(batch.array(), 0, batch.limit()));
         }
-        return MemoryRecords.readableRecords(batch);
+        return MemoryRecords.readableRecords(sealed.duplicate());
+    }
+
+    /// The records, behind room for the batch's header.
+    private ByteBuffer compressed(Compression compression) {
+        ByteBufferOutputStream batch = new ByteBufferOutputStream(bytes.length());
+        batch.position(BatchFormat.RECORDS);
+        try (OutputStream records = compression.wrapForOutput(batch, BatchFormat.VERSION)) {
+            records.write(bytes.array(), BatchFormat.RECORDS, size());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return batch.buffer().flip();
     }
 
     private static int sizeOf(int length) {

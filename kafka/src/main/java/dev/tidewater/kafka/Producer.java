@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -28,7 +29,8 @@ final class Producer {
 
     private static final short ALL_REPLICAS = -1;
 
-    final BurstWindow burst = new BurstWindow();
+    final Cadence cadence;
+    final Compression compression;
     final BrokerClock brokerClock = new BrokerClock();
     final SendGuard.Sources sources;
     final SentWatch sent;
@@ -55,6 +57,8 @@ final class Producer {
             Fetcher fetcher,
             SentWatch sent) {
         this.sent = sent;
+        this.cadence = network.cadence;
+        this.compression = config.compression();
         this.sources = new SendGuard.Sources(routes, offsets, fetcher, network.time);
         this.network = network;
         this.routes = routes;
@@ -84,14 +88,15 @@ final class Producer {
         return oldestNs;
     }
 
-    void step(long producerId) {
+    /// @param holdNs how long a new batch waits for more records
+    void step(long producerId, long holdNs) {
         active.removeIf(KafkaAppender::deactivateIfIdle);
         // By index, since a confirmation runs the writer's code, which may append.
         for (int i = 0; i < active.size(); i++) {
             active.get(i).prepare();
         }
         for (KafkaAppender appender : active) {
-            Broker broker = appender.destination();
+            Broker broker = appender.isHeld(holdNs) ? null : appender.destination();
             Pool pool = broker == null ? null : appender.poolAt(broker);
             Connection connection = pool == null ? null : pool.free();
             if (pool != null && connection != null && appender.maySendOver(connection)) {

@@ -217,7 +217,7 @@ class FetchedRecordsTest {
     }
 
     @Property(tries = 200)
-    void kafkaReadsWhatIsWritten(@ForAll long seed) {
+    void kafkaReadsWhatIsWritten(@ForAll long seed, @ForAll CompressionType codec) {
         Random random = new Random(seed);
         OutgoingBatch batch = new OutgoingBatch(new ByteWriter(), 0);
         List<SimpleRecord> written = new ArrayList<>();
@@ -233,14 +233,18 @@ class FetchedRecordsTest {
                     headers);
             written.add(new SimpleRecord(99, key, value, new RecordHeader[] {new RecordHeader("h", header)}));
         }
-        MemoryRecords sealed = batch.seal(5, 11, 99);
+        MemoryRecords sealed = batch.seal(5, 11, 99, Compression.of(codec).build());
         byte[] firstTry = Utils.toArray(sealed.buffer());
         RecordBatch parsed = sealed.batches().iterator().next();
         parsed.ensureValid();
+        assertThat(parsed.compressionType())
+                .isEqualTo(
+                        batch.bytes.length() < 1024 || batch.bytes.length() > 900_000 ? CompressionType.NONE : codec);
         assertThat(parsed.producerId()).isEqualTo(5);
         assertThat(parsed.lastSequence()).isEqualTo(10 + written.size());
         assertThat(sealed.records()).map(SimpleRecord::new).isEqualTo(written);
-        assertThat(Utils.toArray(batch.seal(5, 11, 100).buffer())).isEqualTo(firstTry);
+        assertThat(Utils.toArray(batch.seal(5, 11, 100, Compression.NONE).buffer()))
+                .isEqualTo(firstTry);
     }
 
     @Example

@@ -46,6 +46,20 @@ class KafkaLogTest extends OnSharedBrokers {
     }
 
     @Test
+    void aSinksOutputIsCompressedIfAsked() {
+        Partition partition = rig.partition();
+        KafkaLog log = rig.open(brokers.config.withProperty(KafkaConfig.COMPRESSION, "zstd"));
+        log.appender(partition).guard(() -> CompletableFuture.completedFuture(null));
+        List<String> values = Collections.nCopies(500, "x".repeat(1_000));
+        rig.write(log, partition, values.toArray(String[]::new));
+
+        LogReader reader = log.read(partition, 0, Isolation.COMMITTED);
+        rig.await(() -> log.fetchedBytes() > 0);
+        assertThat(log.fetchedBytes()).isLessThan(50_000);
+        assertThat(rig.readTo(reader, values.size())).isEqualTo(values);
+    }
+
+    @Test
     void gatheredBurstsArriveWholeAndInOrder() {
         List<Partition> partitions = rig.partitions(3);
         KafkaLog log = rig.open();

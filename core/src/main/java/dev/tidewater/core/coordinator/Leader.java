@@ -237,7 +237,7 @@ public final class Leader {
         context.outbox()
                 .send(
                         outdated.writer().id(),
-                        new Directions(term, List.of(lanes.firstKey()), false, 0, 0, null, null, null, null, null));
+                        new Directions(term, List.of(lanes.firstKey()), false, 0, 0, 0, null, null, null, null, null));
     }
 
     void onReport(WorkerMessage message) {
@@ -475,6 +475,7 @@ public final class Leader {
                 evicted,
                 mover.writerBytesPerSecond(member),
                 context.board().intervalMs(),
+                context.board().beat().lengthMs(),
                 losses.notice(read),
                 member.writer().thread() == 0 ? context.store().notice() : null,
                 member.holdings().keySet().stream()

@@ -108,6 +108,9 @@ public interface Log {
         return 0;
     }
 
+    /// Fetches input, and sends what follows from it, on a beat. Repeated calls follow the wall clock's drift.
+    default void keep(Beat beat) {}
+
     /// What it has cost since the last call.
     default Map<Cost, Long> takeCosts() {
         return Map.of();

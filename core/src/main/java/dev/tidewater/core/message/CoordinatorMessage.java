@@ -17,7 +17,8 @@ public sealed interface CoordinatorMessage {
     ///
     /// @param lanes whose ledgers name the writer, or are about to
     /// @param evicted the writer should retire
-    /// @param frontierIntervalMs the least time between two frontier reports
+    /// @param frontierIntervalMs the time between two frontier reports
+    /// @param beatMs the length of the cluster's beat; 0 from a leader of an earlier release
     /// @param losses null until the leader has read the logbook
     /// @param store only for each worker's first thread, since they share a disk
     /// @param roles for its lanes; null from a leader of an earlier release
@@ -30,6 +31,7 @@ public sealed interface CoordinatorMessage {
             boolean evicted,
             long copyBytesPerSecond,
             long frontierIntervalMs,
+            long beatMs,
             @Nullable LossNotice losses,
             @Nullable StoreNotice store,
             @Nullable List<Roles> roles,

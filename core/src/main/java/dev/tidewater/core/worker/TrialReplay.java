@@ -101,7 +101,8 @@ public final class TrialReplay implements AutoCloseable {
                                 term, ledger.all(), new Tenure(ledger.generation() + 1, writer, Tenure.AT_ONCE), null))
                 .forEach(record -> LedgerCodec.append(sandbox.appender(layout.ledger(lane)), record));
         Queue<CoordinatorMessage> messages = new ArrayDeque<>();
-        messages.add(new CoordinatorMessage.Directions(term, List.of(lane), false, 0, 0, null, null, null, null, null));
+        messages.add(
+                new CoordinatorMessage.Directions(term, List.of(lane), false, 0, 0, 0, null, null, null, null, null));
         worker = new Worker(
                 writer,
                 Site.UNKNOWN,

@@ -7,6 +7,7 @@ import dev.tidewater.api.guard.Hang;
 import dev.tidewater.core.bridge.SizeLimit;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.OutgrownException;
+import dev.tidewater.core.log.Beat;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.TrimmedException;
@@ -114,7 +115,7 @@ public final class Worker implements AutoCloseable {
                 new TimeAccount(clock));
         this.link = link;
         this.bridgeLimit = SizeLimit.of(layout.spec());
-        this.frontiers = new FrontierReporter(link, writer.id());
+        this.frontiers = new FrontierReporter(link, writer.id(), () -> clock.wallMs() + log.clockOffsetMs());
         this.meter = new LoadMeter(context);
         this.headway = new HeadwayMeter(context);
         this.scheduler = context.scheduler();
@@ -320,6 +321,7 @@ public final class Worker implements AutoCloseable {
         }
         context.state().setCopyRate(directions.copyBytesPerSecond());
         frontiers.setInterval(directions.frontierIntervalMs());
+        context.log().keep(new Beat(directions.beatMs()));
         if (directions.store() != null) {
             heed(directions.store());
         }

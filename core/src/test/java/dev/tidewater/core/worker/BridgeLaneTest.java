@@ -206,7 +206,7 @@ class BridgeLaneTest {
         record(new LedgerRecord.Assign(1, BIN, new Tenure(1, owner, 0), null));
         List.of(later).forEach(this::record);
         leader.messages.add(
-                new CoordinatorMessage.Directions(1, List.of(LANE), false, 0, 0, null, null, null, null, null));
+                new CoordinatorMessage.Directions(1, List.of(LANE), false, 0, 0, 0, null, null, null, null, null));
         run();
     }
 

@@ -47,8 +47,8 @@ class OutputGuardsTest {
         for (int term = 1; term < 500; term++) {
             LedgerCodec.append(rig.log.appender(rig.layout.ledger(joined)), new LedgerRecord.Term(term));
         }
-        rig.leader.messages.add(
-                new CoordinatorMessage.Directions(1, List.of(LANE, joined), false, 0, 0, null, null, null, null, null));
+        rig.leader.messages.add(new CoordinatorMessage.Directions(
+                1, List.of(LANE, joined), false, 0, 0, 0, null, null, null, null, null));
         rig.worker.doWork();
 
         assertThat(maySend()).isTrue();

@@ -49,8 +49,8 @@ class ReportedLagTest {
 
     @BeforeEach
     void ownBothStages() {
-        rig.leader.messages.add(
-                new CoordinatorMessage.Directions(1, List.of(LANE, LATER), false, 0, 0, null, null, null, null, null));
+        rig.leader.messages.add(new CoordinatorMessage.Directions(
+                1, List.of(LANE, LATER), false, 0, 0, 0, null, null, null, null, null));
         rig.assign(1, SELF, Tenure.AT_ONCE);
         Appender ledger = rig.log.appender(rig.layout.ledger(LATER));
         LedgerCodec.append(ledger, new LedgerRecord.Term(1));

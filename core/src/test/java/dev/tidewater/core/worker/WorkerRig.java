@@ -83,7 +83,17 @@ public final class WorkerRig {
                 writer, Site.UNKNOWN, true, layout, _ -> null, WorkerSettings.DEFAULT, log, state, leader, time);
         record(new LedgerRecord.Term(1));
         leader.messages.add(new CoordinatorMessage.Directions(
-                1, List.of(LANE), false, 0, 0, null, null, null, List.of(new VersionSpan(1, 0, Long.MAX_VALUE)), null));
+                1,
+                List.of(LANE),
+                false,
+                0,
+                0,
+                0,
+                null,
+                null,
+                null,
+                List.of(new VersionSpan(1, 0, Long.MAX_VALUE)),
+                null));
     }
 
     public void record(LedgerRecord record) {
@@ -98,7 +108,7 @@ public final class WorkerRig {
     public void await(BinSet bins) {
         List<CoordinatorMessage.Roles> roles = List.of(new CoordinatorMessage.Roles(LANE, bins, BinSet.EMPTY));
         leader.messages.add(
-                new CoordinatorMessage.Directions(1, List.of(LANE), false, 0, 0, null, null, roles, null, null));
+                new CoordinatorMessage.Directions(1, List.of(LANE), false, 0, 0, 0, null, null, roles, null, null));
     }
 
     public void append(long timeMs, int keys) {

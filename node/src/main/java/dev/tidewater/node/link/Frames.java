@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// One end of a connection. A frame is a four-byte length and that much JSON.
+/// One end of a connection. A frame is a four-byte length and that much JSON, or one of the [FrontierFrames].
 ///
 /// An empty frame only shows that the sender is there, and an end that hears nothing closes. Left to TCP, a connection
 /// that a partition broke would stay silent for minutes after the network is back.
@@ -41,10 +41,13 @@ abstract class Frames extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     static byte[] encode(Object message) {
-        byte[] json = Json.write(message);
-        return ByteBuffer.allocate(Integer.BYTES + json.length)
-                .putInt(json.length)
-                .put(json)
+        return of(Json.write(message));
+    }
+
+    static byte[] of(byte[] content) {
+        return ByteBuffer.allocate(Integer.BYTES + content.length)
+                .putInt(content.length)
+                .put(content)
                 .array();
     }
 

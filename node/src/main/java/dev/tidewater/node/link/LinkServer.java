@@ -94,9 +94,12 @@ public final class LinkServer implements AutoCloseable {
         }
 
         @Override
-        void onFrame(Channel channel, byte[] json) {
+        void onFrame(Channel channel, byte[] content) {
             if (writer != null) {
-                inbox.accept(Json.read(json, WorkerMessage.class));
+                inbox.accept(
+                        FrontierFrames.isOne(content)
+                                ? FrontierFrames.read(content)
+                                : Json.read(content, WorkerMessage.class));
             }
         }
 

@@ -87,7 +87,7 @@ public final class WriterLink implements Link, AutoCloseable {
     public void sendToLeader(WorkerMessage message) {
         Leader known = leader;
         if (known != null) {
-            Frames.send(known.peer.open, Frames.encode(message));
+            Frames.send(known.peer.open, known.peer.encode(message));
         }
     }
 
@@ -137,6 +137,14 @@ public final class WriterLink implements Link, AutoCloseable {
 
         Peer(InetSocketAddress address) {
             this.address = address;
+        }
+
+        byte[] encode(WorkerMessage message) {
+            return format >= Formats.FIFTH
+                            && message instanceof WorkerMessage.Frontiers report
+                            && FrontierFrames.canHold(report)
+                    ? Frames.of(FrontierFrames.write(report))
+                    : Frames.encode(message);
         }
 
         void connect() {

@@ -14,6 +14,7 @@ import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Tls;
 import dev.tidewater.node.config.Token;
 import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.math.BigInteger;
@@ -38,6 +39,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 @Tag("slow")
@@ -75,6 +78,39 @@ class LinkTest {
         eventually(() -> inbox.contains(message(2)) && otherInbox.contains(message(2)));
         assertThat(otherInbox).contains(message(1));
         assertThat(inbox).doesNotContain(message(1));
+    }
+
+    @Test
+    void aFrontierReportArrivesAsItWasSent() {
+        LinkServer server = server(Config.empty(), 0, inbox);
+        WriterLink link = link(Config.empty(), server.port());
+        eventually(() -> {
+            server.send(WRITER, directions(1));
+            link.sendToLeader(FrontierFramesTest.REPORT);
+            return inbox.contains(FrontierFramesTest.REPORT);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, false", "5, true"})
+    void onlyALeaderThatReadsBinaryReportsGetsThem(int format, boolean isBinary) throws Exception {
+        try (ServerSocket leader = new ServerSocket(0, 8, LOOPBACK)) {
+            WriterLink link = link(Config.empty(), leader.getLocalPort());
+            try (Socket socket = leader.accept()) {
+                socket.getOutputStream().write(Frames.encode(new Hello.Answer(format)));
+                socket.getOutputStream().write(Frames.encode(directions(1)));
+                eventually(() -> link.poll() != null);
+                link.sendToLeader(FrontierFramesTest.REPORT);
+
+                DataInputStream in = new DataInputStream(socket.getInputStream());
+                in.skipNBytes(in.readInt());
+                byte[] content = {};
+                while (content.length == 0) {
+                    content = in.readNBytes(in.readInt());
+                }
+                assertThat(FrontierFrames.isOne(content)).isEqualTo(isBinary);
+            }
+        }
     }
 
     @Test
@@ -265,7 +301,7 @@ class LinkTest {
     }
 
     private static Directions directions(long term) {
-        return new Directions(term, List.of(), false, 1, 1, null, null, null, null, null);
+        return new Directions(term, List.of(), false, 1, 1, 1, null, null, null, null, null);
     }
 
     private static void eventually(BooleanSupplier condition) {

@@ -2,6 +2,7 @@ package dev.tidewater.core.coordinator.frontier;
 
 import dev.tidewater.core.coordinator.view.StatusView.ExchangeView;
 import dev.tidewater.core.log.AgreedClock;
+import dev.tidewater.core.log.Beat;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.resize.ResizeBoard;
@@ -11,10 +12,6 @@ import java.util.Map;
 
 /// All that passes between a [Coordinator] and its [Aggregator], which may run on different threads.
 public final class ExchangeBoard {
-    /// The aggregator gets about this many reports a millisecond at most, however many writers there are.
-    private static final int REPORTS_PER_MS = 15;
-
-    private static final long LEAST_INTERVAL_MS = 5;
 
     /// What the aggregator last said, for the status.
     public record Notice(
@@ -29,7 +26,7 @@ public final class ExchangeBoard {
     public final TableBoard tables = new TableBoard();
     public final AgreedClock.Peers workersTime = new AgreedClock.Peers();
 
-    private volatile long intervalMs = LEAST_INTERVAL_MS;
+    private volatile Beat beat = Beat.of(0);
     private volatile Notice notice = new Notice(List.of(), List.of(), List.of(), List.of());
     private volatile Map<LaneId, Long> limitsMs = Map.of();
 
@@ -42,13 +39,17 @@ public final class ExchangeBoard {
         return limitsMs.getOrDefault(lane, Long.MAX_VALUE);
     }
 
-    /// The least time between two of a writer's reports.
+    /// The time between two of a writer's reports.
     public long intervalMs() {
-        return intervalMs;
+        return beat.reportsMs();
+    }
+
+    public Beat beat() {
+        return beat;
     }
 
     public void scaleTo(int writers) {
-        intervalMs = Math.max(LEAST_INTERVAL_MS, writers / REPORTS_PER_MS);
+        beat = Beat.of(writers);
     }
 
     public Notice notice() {

@@ -1,6 +1,7 @@
 package dev.tidewater.core.worker.report;
 
 import dev.tidewater.api.graph.Rules;
+import dev.tidewater.core.log.Beat;
 import dev.tidewater.core.message.Link;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.Arrivals;
@@ -15,6 +16,7 @@ import dev.tidewater.core.worker.output.AckBarrier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /// Tells the leader how far each exchange has all of this writer's records, and what time the exchanges wait for.
 public final class FrontierReporter {
@@ -86,17 +88,20 @@ public final class FrontierReporter {
 
     private final Link link;
     private final long writer;
+    private final LongSupplier wallMs;
     private final List<Feed> feeds = new ArrayList<>();
     private final List<LaneWorker> receivers = new ArrayList<>();
     private final List<LaneWorker> sources = new ArrayList<>();
     private List<WorkerMessage.Want> reportedWants = List.of();
     private List<WorkerMessage.Order> reportedOrders = List.of();
-    private long checkedMs = Long.MIN_VALUE / 2;
+    private long dueMs = Long.MIN_VALUE / 2;
     private long repeatedMs = Long.MIN_VALUE / 2;
     private long intervalMs = 2;
     private boolean isBehind;
 
-    public FrontierReporter(Link link, long writer) {
+    /// @param wallMs lets all writers report at the same moments, since a frontier waits for the last of them
+    public FrontierReporter(Link link, long writer, LongSupplier wallMs) {
+        this.wallMs = wallMs;
         this.writer = writer;
         this.link = link;
     }
@@ -127,15 +132,11 @@ public final class FrontierReporter {
 
     /// How long until it should be called again, even if nothing arrives.
     public long idleMs(long nowMs) {
-        return isBehind ? dueMs() - nowMs : Long.MAX_VALUE;
-    }
-
-    private long dueMs() {
-        return checkedMs + intervalMs;
+        return isBehind ? dueMs - nowMs : Long.MAX_VALUE;
     }
 
     public void report(long nowMs) {
-        isBehind = nowMs < dueMs();
+        isBehind = nowMs < dueMs;
         if (isBehind) {
             return;
         }
@@ -158,7 +159,7 @@ public final class FrontierReporter {
                 || !orders.equals(reportedOrders)) {
             link.sendToLeader(new WorkerMessage.Frontiers(
                     frontiers, tellWants ? wants : List.of(), writer, orders, inFull ? arrivals() : List.of()));
-            checkedMs = nowMs;
+            dueMs = intervalMs == 0 ? nowMs : nowMs + Beat.untilNext(wallMs.getAsLong(), intervalMs);
         }
         reportedWants = wants;
         reportedOrders = orders;
