@@ -9,6 +9,10 @@
   <artifactId>tidewater-api</artifactId>
   <description>What a job is written against.</description>
 
+  <properties>
+    <internal>false</internal>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.google.protobuf</groupId>

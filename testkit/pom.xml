@@ -9,6 +9,10 @@
   <artifactId>tidewater-testkit</artifactId>
   <description>The single-machine reference run, and a kit for testing jobs.</description>
 
+  <properties>
+    <internal>false</internal>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tidewater</groupId>

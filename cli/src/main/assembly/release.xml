@@ -14,15 +14,47 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <include>deploy/**</include>
         <!-- What those pages link to. -->
         <include>journal/**</include>
         <include>fleet/src/main/proto/fleet.proto</include>
         <include>fleet/src/test/resources/golden/**</include>
       </includes>
+      <excludes>
+        <exclude>deploy/check</exclude>
+      </excludes>
     </fileSet>
     <fileSet>
       <directory>../broker/target/kafka-libs</directory>
       <outputDirectory>lib/kafka</outputDirectory>
+    </fileSet>
+    <fileSet>
+      <directory>src/main/release/starter</directory>
+      <outputDirectory>starter</outputDirectory>
+    </fileSet>
+    <fileSet>
+      <directory>../examples/payments/src</directory>
+      <outputDirectory>starter/src</outputDirectory>
+      <includes>
+        <include>**/SpendingJob*.java</include>
+        <include>**/META-INF/**</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>../api/target</directory>
+      <outputDirectory>maven/dev/tidewater/tidewater-api/${project.version}</outputDirectory>
+      <includes>
+        <include>*-sources.jar</include>
+        <include>*-javadoc.jar</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>../testkit/target</directory>
+      <outputDirectory>maven/dev/tidewater/tidewater-testkit/${project.version}</outputDirectory>
+      <includes>
+        <include>*-sources.jar</include>
+        <include>*-javadoc.jar</include>
+      </includes>
     </fileSet>
   </fileSets>
   <!-- A Maven repository with what a job is built and tested against. -->

@@ -17,7 +17,6 @@ import dev.tidewater.api.State;
 import dev.tidewater.api.Windowed;
 import dev.tidewater.api.Windows;
 import dev.tidewater.examples.payments.SpendingJob.Payment;
-import dev.tidewater.examples.payments.SpendingJob.Spent;
 import dev.tidewater.testkit.Emitted;
 import dev.tidewater.testkit.JobTester;
 import java.io.IOException;
@@ -25,8 +24,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.ServiceLoader;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -59,6 +56,7 @@ class ManualTest {
     @Test
     void everyExampleIsTestedCode() throws IOException {
         String code = squeeze(Files.readString(Path.of("src/main", PACKAGE, "SpendingJob.java"))
+                + Files.readString(Path.of("src/test", PACKAGE, "SpendingJobTest.java"))
                 + Files.readString(Path.of("src/test", PACKAGE, "ManualTest.java")));
         assertThat(Pattern.compile("(?s)```java\n(.*?)```")
                         .matcher(Files.readString(Path.of("../../docs/jobs.md"))
@@ -66,22 +64,6 @@ class ManualTest {
                         .results())
                 .isNotEmpty()
                 .allSatisfy(example -> assertThat(code).contains(squeeze(example.group(1))));
-    }
-
-    @Test
-    void theJarNamesItsJob() {
-        assertThat(ServiceLoader.load(Job.class)).singleElement().isInstanceOf(SpendingJob.class);
-    }
-
-    @Test
-    void spending() {
-        JobTester tester = new JobTester(SpendingJob::new, Map.of("window", "1m"));
-        tester.send("payments", "ana", new Payment("bakery", 450));
-        tester.moveState();
-        tester.send("payments", "ana", new Payment("kiosk", 120));
-        tester.advance(Duration.ofMinutes(1));
-        assertThat(tester.output("spent", Codecs.strings(), Codecs.json(Spent.class)))
-                .containsExactly(new Emitted<>("ana", new Spent(0, 570), 60_000));
     }
 
     @Test
