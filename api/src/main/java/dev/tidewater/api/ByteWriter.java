@@ -1,5 +1,6 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.graph.Varints;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -10,9 +11,6 @@ import java.util.Objects;
 public final class ByteWriter {
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-    private static final VarHandle LOW_FIRST =
-            MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
     private static final int FIRST_BYTES = 64;
 
     private byte[] array = new byte[FIRST_BYTES];
@@ -33,8 +31,12 @@ public final class ByteWriter {
     }
 
     public void putByte(int value) {
-        int at = reserve(1);
+        int at = length;
+        if (at == array.length) {
+            grow(1);
+        }
         array[at] = (byte) value;
+        length = at + 1;
     }
 
     public void putInt(int value) {
@@ -54,25 +56,14 @@ public final class ByteWriter {
 
     /// Appends an unsigned number in groups of seven bits, lowest first, as Protobuf does.
     public void putVarint(long value) {
-        if (value >>> 7 == 0) {
-            putByte((int) value);
-        } else if (value >>> 56 == 0) {
-            int count = varintBytes(value);
-            putGroups(value, count, 0x0080_8080_8080_8080L >>> (Long.SIZE - count * Byte.SIZE));
-        } else {
-            putGroups(value, Long.BYTES, 0x8080_8080_8080_8080L);
-            putVarint(value >>> 56);
-        }
+        int at = reserve(Varints.ROOM);
+        length = Varints.put(array, at, value);
     }
 
-    /// Spreads the low 56 bits over a word, seven to a byte, and appends `count` bytes of it.
-    private void putGroups(long value, int count, long continuationBits) {
-        long word = (value & 0x0fff_ffffL) | (value & 0x00ff_ffff_f000_0000L) << 4;
-        word = (word & 0x0000_3fff_0000_3fffL) | (word & 0x0fff_c000_0fff_c000L) << 2;
-        word = (word & 0x007f_007f_007f_007fL) | (word & 0x3f80_3f80_3f80_3f80L) << 1;
-        int at = reserve(Long.BYTES);
-        LOW_FIRST.set(array, at, word | continuationBits);
-        length = at + count;
+    /// Appends two of them.
+    void putVarints(long first, long second) {
+        int at = reserve(2 * Varints.ROOM);
+        length = Varints.put(array, Varints.put(array, at, first), second);
     }
 
     /// How many bytes [#putVarint] appends.

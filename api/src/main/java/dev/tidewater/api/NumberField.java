@@ -100,8 +100,7 @@ record NumberField(FieldDescriptor descriptor, Kind kind, RecordComponent compon
 
     static void write(int tag, Kind kind, long number, ByteWriter out) {
         if (number != 0) {
-            out.putVarint(Integer.toUnsignedLong(tag));
-            out.putVarint(Kind.toVarint(kind, number));
+            out.putVarints(Integer.toUnsignedLong(tag), Kind.toVarint(kind, number));
         }
     }
 

@@ -75,12 +75,16 @@ final class PlainFields {
         }
         int listEnd = at + (int) size;
         int[] list = new int[varintsBefore(listEnd)];
+        if (size > 0 && bytes[listEnd - 1] < 0) {
+            at = LOST;
+            return EMPTY;
+        }
         int next = at;
-        for (int i = 0; i < list.length; i++) {
-            long varint = next < listEnd ? bytes[next] : -1;
+        for (int i = 0; next < listEnd; i++) {
+            long varint = bytes[next];
             if (varint >= 0) {
                 next++;
-            } else if (next < listEnd - 1 && bytes[next + 1] >= 0) {
+            } else if (bytes[next + 1] >= 0) {
                 varint = (varint & 0x7f) | (long) bytes[next + 1] << 7;
                 next += 2;
             } else {
@@ -98,15 +102,20 @@ final class PlainFields {
     private int varintsBefore(int listEnd) {
         int count = 0;
         int next = at;
-        for (; next < listEnd && next <= bytes.length - Long.BYTES; next += Long.BYTES) {
-            int bytesBeyond = Math.max(next + Long.BYTES - listEnd, 0);
-            count += Long.bitCount(
-                    (~(long) LOW_FIRST.get(bytes, next) & 0x8080_8080_8080_8080L) << (bytesBeyond * Byte.SIZE));
+        for (int wordsEnd = next + ((listEnd - next) & -Long.BYTES); next != wordsEnd; next += Long.BYTES) {
+            count += Long.bitCount(lastBitsAt(next));
+        }
+        if (listEnd >= Long.BYTES) {
+            return count + Long.bitCount(lastBitsAt(listEnd - Long.BYTES) & ~(-1L >>> ((listEnd - next) * Byte.SIZE)));
         }
         for (; next < listEnd; next++) {
             count += ~bytes[next] >>> 31;
         }
         return count;
+    }
+
+    private long lastBitsAt(int word) {
+        return ~(long) LOW_FIRST.get(bytes, word) & 0x8080_8080_8080_8080L;
     }
 
     private boolean takes(int tag) {

@@ -46,11 +46,14 @@ final class OutgoingBatch {
 
     /// The size of a record's key, value and headers, with their lengths.
     static int payloadBytes(Slice key, Slice value, Header[] headers) {
-        int size = sizeOf(key.length()) + sizeOf(value.length()) + sizeOfVarint(headers.length);
-        for (Header header : headers) {
-            size += sizeOf(header.name().length) + sizeOf(header.value().length());
+        int size = sizeOf(key.length()) + sizeOf(value.length());
+        if (headers.length == 1) { // As nearly all have. Setting a loop up would cost more than its one turn.
+            return size + 1 + sizeOf(headers[0]);
         }
-        return size;
+        for (Header header : headers) {
+            size += sizeOf(header);
+        }
+        return size + sizeOfVarint(headers.length);
     }
 
     boolean hasRoomFor(int payloadBytes) {
@@ -65,9 +68,9 @@ final class OutgoingBatch {
         at = put(out, at, key.array(), key.offset(), key.length());
         at = put(out, at, value.array(), value.offset(), value.length());
         at = putVarint(out, at, headers.length);
-        for (Header header : headers) {
-            Slice content = header.value();
-            at = put(out, at, header.name(), 0, header.name().length);
+        for (int i = 0; at != bytes.length(); i++) {
+            Slice content = headers[i].value();
+            at = put(out, at, headers[i].name(), 0, headers[i].name().length);
             at = put(out, at, content.array(), content.offset(), content.length());
         }
         return bytes.length() - before;
@@ -157,8 +160,12 @@ final class OutgoingBatch {
         return batch.buffer().flip();
     }
 
+    private static int sizeOf(Header header) {
+        return sizeOf(header.name().length) + sizeOf(header.value().length());
+    }
+
     private static int sizeOf(int length) {
-        return sizeOfVarint(length) + Math.max(length, 0);
+        return length >>> 6 == 0 ? 1 + length : sizeOfVarint(length) + Math.max(length, 0);
     }
 
     private static int putVarint(byte[] out, int start, int value) {

@@ -32,6 +32,9 @@ final class KeyedOperator implements Consumer<Object>, Context<Object, Object> {
     private final Consumer<Object> downstream;
     private final boolean mayBorrow;
     private final State[] states;
+    /// The same, and a null. A search that ends at that is far shorter in machine code than one which counts.
+    private final @Nullable State[] declared;
+
     private final int[] stateNumbers;
     private final ByteWriter timer = new ByteWriter();
 
@@ -45,6 +48,7 @@ final class KeyedOperator implements Consumer<Object>, Context<Object, Object> {
         this.cells = step.cells;
         this.downstream = downstream;
         this.states = node.function().states().toArray(State[]::new);
+        this.declared = Arrays.copyOf(states, states.length + 1);
         this.stateNumbers = Arrays.stream(states)
                 .mapToInt(state -> CellNames.stateNumber(graph, node, state))
                 .toArray();
@@ -187,11 +191,14 @@ final class KeyedOperator implements Consumer<Object>, Context<Object, Object> {
     /// A function nearly always passes the very object that it declared.
     @SuppressWarnings("ReferenceEquality")
     int numberOf(State state) {
-        for (int i = 0; i < states.length; i++) {
-            if (states[i] == state) {
-                return stateNumbers[i];
-            }
+        int i = 0;
+        while (declared[i] != state && declared[i] != null) {
+            i++;
         }
+        return i < stateNumbers.length ? stateNumbers[i] : numberByName(state);
+    }
+
+    private int numberByName(State state) {
         String name = state.name();
         for (int i = 0; i < states.length; i++) {
             if (states[i].name().equals(name)) {

@@ -45,6 +45,8 @@ final class StepCells {
     private ByteWriter found = new ByteWriter();
     private Write[] writes = {};
     private int count;
+    /// A bit for the low bits of each state that has been written.
+    private long writtenStates;
     /// Of the writes, once there are more than a few.
     private @Nullable HashChains index;
 
@@ -97,8 +99,11 @@ final class StepCells {
     void begin(BinState binCells, Slice key) {
         cells = binCells;
         count = 0;
-        index = null;
-        waited = null;
+        writtenStates = 0;
+        if (index != null || waited != null) {
+            index = null;
+            waited = null;
+        }
         place = BinState.NOWHERE;
         written.truncate(0);
         found.truncate(0);
@@ -139,7 +144,7 @@ final class StepCells {
     }
 
     private BinState.Lookup readInto(ByteWriter into, boolean waits) {
-        Write write = count <= FEW_WRITES ? searchWrites() : lookUpWrite();
+        Write write = (writtenStates & (1L << state)) == 0 ? null : lastWrite();
         if (write != null) {
             into.putBytes(written.array(), write.valueAt, write.end - write.valueAt);
             return write.removes ? BinState.Lookup.ABSENT : BinState.Lookup.FOUND;
@@ -158,7 +163,10 @@ final class StepCells {
     }
 
     /// The last write to the cell that is named, if any.
-    private @Nullable Write searchWrites() {
+    private @Nullable Write lastWrite() {
+        if (count > FEW_WRITES) {
+            return lookUpWrite();
+        }
         for (int i = count - 1; i >= 0; i--) {
             if (isNamed(writes[i])) {
                 return writes[i];
@@ -185,7 +193,8 @@ final class StepCells {
 
     private boolean isNamed(Write write) {
         return write.state == state
-                && Arrays.equals(written.array(), write.entryAt, write.valueAt, name.array(), entryAt, name.length());
+                && write.valueAt - write.entryAt == name.length() - entryAt
+                && Slice.areEqual(written.array(), write.entryAt, name.array(), entryAt, name.length() - entryAt);
     }
 
     /// Refuses a cell of this key whose entry and value have so many bytes.
@@ -202,6 +211,7 @@ final class StepCells {
             Arrays.setAll(writes, i -> i < count ? writes[i] : new Write());
         }
         Write write = writes[count++];
+        writtenStates |= 1L << number;
         write.state = number;
         write.entryAt = from;
         write.valueAt = valueAt;

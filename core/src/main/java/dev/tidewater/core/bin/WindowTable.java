@@ -137,8 +137,7 @@ final class WindowTable {
 
     /// Whether the row is this key's, and has not been removed.
     boolean holds(int row, Slice key) {
-        int from = key.offset();
-        return Arrays.equals(rows, row + 1, roomAt(row), key.array(), from, from + key.length()) && !isRemoved(row);
+        return byteAt(row) == key.length() && Slice.areEqual(rows, row + 1, key.array(), key.offset(), key.length()) && !isRemoved(row);
     }
 
     Slice key(int row, Slice into) {

@@ -1,5 +1,8 @@
 package dev.tidewater.core.log;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import dev.tidewater.api.ByteWriter;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -7,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /// A reusable view of some bytes, or of Kafka's null. It is valid only until its source moves on.
 public final class Slice {
     private static final byte[] NONE = {};
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     private byte[] array = NONE;
     private int offset;
@@ -18,7 +22,9 @@ public final class Slice {
 
     /// A length of -1 stands for null.
     public Slice set(byte[] newArray, int newOffset, int newLength) {
-        array = newArray;
+        if (array != newArray) { // Storing a reference costs far more than loading one.
+            array = newArray;
+        }
         offset = newOffset;
         length = newLength;
         return this;
@@ -27,6 +33,16 @@ public final class Slice {
     /// Views all that has been written to `bytes`.
     public Slice set(ByteWriter bytes) {
         return set(bytes.array(), 0, bytes.length());
+    }
+
+    /// Compares so many bytes of two arrays. For a usual key that takes a fraction of the JDK's time.
+    public static boolean areEqual(byte[] one, int from, byte[] other, int otherFrom, int length) {
+        if (length < Long.BYTES || length > 2 * Long.BYTES) {
+            return length == 0 || Arrays.equals(one, from, from + length, other, otherFrom, otherFrom + length);
+        }
+        int last = length - Long.BYTES;
+        return (long) WORD.get(one, from) == (long) WORD.get(other, otherFrom)
+                && (long) WORD.get(one, from + last) == (long) WORD.get(other, otherFrom + last);
     }
 
     public boolean isNull() {

@@ -16,14 +16,14 @@ public final class KeyHash {
         int hash = SEED ^ length;
         int at = offset;
         int end = offset + length;
-        for (; at + Integer.BYTES <= end; at += Integer.BYTES) {
+        for (int wordsEnd = offset + (Math.max(length, 0) & -Integer.BYTES); at != wordsEnd; at += Integer.BYTES) {
             int word = (int) WORD.get(bytes, at) * MULTIPLIER;
             hash = (hash * MULTIPLIER) ^ ((word ^ (word >>> 24)) * MULTIPLIER);
         }
         if (at < end) {
-            for (int shift = 0; at < end; at++, shift += Byte.SIZE) {
-                hash ^= (bytes[at] & 0xff) << shift;
-            }
+            hash ^= bytes[at] & 0xff;
+            hash ^= at + 1 < end ? (bytes[at + 1] & 0xff) << 8 : 0;
+            hash ^= at + 2 < end ? (bytes[at + 2] & 0xff) << 16 : 0;
             hash *= MULTIPLIER;
         }
         hash = (hash ^ (hash >>> 13)) * MULTIPLIER;

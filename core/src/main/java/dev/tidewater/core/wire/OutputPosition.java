@@ -1,5 +1,6 @@
 package dev.tidewater.core.wire;
 
+import dev.tidewater.api.graph.Varints;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.ByteWriter;
@@ -27,12 +28,14 @@ public record OutputPosition(int stage, int bin, int generation, long ordinal, l
 
     public static void write(
             ByteWriter out, int stage, int bin, int generation, long ordinal, long timeMs, int digest) {
-        out.putByte(VERSION);
-        out.putVarint(stage);
-        out.putVarint(bin);
-        out.putVarint(generation);
-        out.putVarint(ordinal);
-        out.putVarint(timeMs);
+        int at = out.reserve(1 + 5 * Varints.ROOM);
+        byte[] bytes = out.array();
+        bytes[at] = VERSION;
+        at = Varints.put(bytes, at + 1, stage);
+        at = Varints.put(bytes, at, bin);
+        at = Varints.put(bytes, at, generation);
+        at = Varints.put(bytes, at, ordinal);
+        out.truncate(Varints.put(bytes, at, timeMs));
         out.putInt(digest);
     }
 

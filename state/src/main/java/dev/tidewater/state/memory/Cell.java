@@ -1,5 +1,6 @@
 package dev.tidewater.state.memory;
 
+import java.util.Arrays;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Slice;
 import java.lang.foreign.MemorySegment;
@@ -33,8 +34,7 @@ public final class Cell {
     public static final int DEAD = 1 << 31;
 
     private static final int HEADER_BYTES = 24;
-    private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED;
-    private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
     private static final VarHandle KEY_WORD =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -74,12 +74,11 @@ public final class Cell {
 
     /// Starts an unchanged cell with no flags. The caller sets its value.
     public static void create(long cell, int hash, int bin, Slice key) {
-        Memory.ALL.set(INT, cell, hash);
-        Memory.ALL.set(INT, cell + 4, bin);
+        Native.putInt(cell, hash);
+        Native.putInt(cell + 4, bin);
         setEpoch(cell, 0);
-        Memory.ALL.set(INT, cell + 20, key.length());
-        MemorySegment.copy(
-                key.array(), key.offset(), Memory.ALL, ValueLayout.JAVA_BYTE, cell + HEADER_BYTES, key.length());
+        Native.putInt(cell + 20, key.length());
+        Native.write(cell + HEADER_BYTES, key.array(), key.offset(), key.length());
     }
 
     public static boolean matches(long cell, int bin, byte[] key, int offset, int length) {
@@ -87,72 +86,71 @@ public final class Cell {
             return false;
         }
         long stored = cell + HEADER_BYTES;
-        long difference = 0;
         if (length < Long.BYTES) {
-            for (int i = 0; i < length; i++) {
-                difference |= Memory.ALL.get(ValueLayout.JAVA_BYTE, stored + i) ^ key[offset + i];
-            }
-            return difference == 0;
+            byte[] own = new byte[length];
+            Native.read(stored, own, 0, length);
+            return Arrays.equals(own, 0, length, key, offset, offset + length);
         }
-        int last = length - Long.BYTES;
-        for (int i = 0; i < last; i += Long.BYTES) {
-            difference |= Memory.ALL.get(WORD, stored + i) ^ (long) KEY_WORD.get(key, offset + i);
+        long difference = 0;
+        for (int word = length; word > 0; ) {
+            word = Math.max(word - Long.BYTES, 0);
+            difference |= Native.getLong(stored + word) ^ (long) WORD.get(key, offset + word);
         }
-        return difference == 0 && Memory.ALL.get(WORD, stored + last) == (long) KEY_WORD.get(key, offset + last);
+        return difference == 0;
     }
 
     public static int hashOf(long cell) {
-        return Memory.ALL.get(INT, cell);
+        return Native.getInt(cell);
     }
 
     public static int bin(long cell) {
-        return Memory.ALL.get(INT, cell + 4);
+        return Native.getInt(cell + 4);
     }
 
     public static int epoch(long cell) {
-        return Memory.ALL.get(INT, cell + 8);
+        return Native.getInt(cell + 8);
     }
 
     public static void setEpoch(long cell, int epoch) {
-        Memory.ALL.set(INT, cell + 8, epoch);
+        Native.putInt(cell + 8, epoch);
     }
 
     public static int note(long cell) {
-        return Memory.ALL.get(INT, cell + 12);
+        return Native.getInt(cell + 12);
     }
 
     public static void setNote(long cell, int note) {
-        Memory.ALL.set(INT, cell + 12, note);
+        Native.putInt(cell + 12, note);
     }
 
     public static int valueLength(long cell) {
-        return Memory.ALL.get(INT, cell + 16);
+        return Native.getInt(cell + 16);
     }
 
     public static int keyLength(long cell) {
-        return Memory.ALL.get(INT, cell + 20) & MAX_KEY_BYTES;
+        return Native.getInt(cell + 20) & MAX_KEY_BYTES;
     }
 
     public static int flags(long cell) {
-        return Memory.ALL.get(INT, cell + 20) & ~MAX_KEY_BYTES;
+        return Native.getInt(cell + 20) & ~MAX_KEY_BYTES;
     }
 
     public static void setFlags(long cell, int flags) {
-        Memory.ALL.set(INT, cell + 20, keyLength(cell) | flags);
+        Native.putInt(cell + 20, keyLength(cell) | flags);
     }
 
     /// A null value marks the cell absent.
     public static void setValue(long cell, Slice value) {
         int length = value.length();
-        Memory.ALL.set(INT, cell + 16, length);
+        Native.putInt(cell + 16, length);
         long at = cell + HEADER_BYTES + keyLength(cell);
         if (isCopiedByWords(length)) {
             for (int word = length; word > 0; ) {
                 word = Math.max(word - Long.BYTES, 0);
-                Memory.ALL.set(WORD, at + word, (long) KEY_WORD.get(value.array(), value.offset() + word));
+                Native.putLong(at + word, (long) WORD.get(value.array(), value.offset() + word));
             }
         } else if (length > 0) {
-            MemorySegment.copy(value.array(), value.offset(), Memory.ALL, ValueLayout.JAVA_BYTE, at, length);
+            Native.write(at, value.array(), value.offset(), length);
         }
     }
 
@@ -169,10 +167,10 @@ public final class Cell {
         if (isCopiedByWords(length)) {
             for (int word = length; word > 0; ) {
                 word = Math.max(word - Long.BYTES, 0);
-                KEY_WORD.set(into.array(), at + word, Memory.ALL.get(WORD, from + word));
+                WORD.set(into.array(), at + word, Native.getLong(from + word));
             }
         } else {
-            MemorySegment.copy(Memory.ALL, ValueLayout.JAVA_BYTE, from, into.array(), at, length);
+            Native.read(from, into.array(), at, length);
         }
     }
 

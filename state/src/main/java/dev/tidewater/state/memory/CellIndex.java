@@ -149,10 +149,10 @@ public final class CellIndex {
     }
 
     private static long get(long segment, int slot) {
-        return Memory.ALL.get(ValueLayout.JAVA_LONG_UNALIGNED, segment + (long) (slot & MASK) * Long.BYTES);
+        return Native.getLong(segment + (long) (slot & MASK) * Long.BYTES);
     }
 
     private static void set(long segment, int slot, long entry) {
-        Memory.ALL.set(ValueLayout.JAVA_LONG_UNALIGNED, segment + (long) (slot & MASK) * Long.BYTES, entry);
+        Native.putLong(segment + (long) (slot & MASK) * Long.BYTES, entry);
     }
 }

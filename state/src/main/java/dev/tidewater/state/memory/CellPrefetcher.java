@@ -36,7 +36,6 @@ public final class CellPrefetcher implements Prefetcher {
     private int takenRows;
 
     private final long[] cells = new long[MAX_EXPECTED * CELLS_PER_KEY];
-    private final long[] lines = new long[cells.length * MAX_LOADED_BYTES / LINE_BYTES];
 
     /// The slot of the key in hand, which is empty between keys, and how many reads the key has made.
     private int slot;
@@ -115,30 +114,34 @@ public final class CellPrefetcher implements Prefetcher {
                 continue;
             }
             for (int read = 1; read <= CELLS_PER_KEY; read++) {
-                int reference = pages.unstamp(remembered[row + read]);
+                int reference = remembered[row + read] == 0 ? 0 : pages.unstamp(remembered[row + read]);
                 if (reference != 0) {
                     cells[found++] = pages.address(reference);
                 }
             }
         }
         for (int i = 0; i < found; i++) {
-            sum += load(cells[i]) + Cell.keyLength(cells[i]);
+            sum += Cell.hashOf(cells[i]) + Cell.keyLength(cells[i]);
         }
-        loaded = sum + loadRest(found);
+        for (int i = 0; i < found; i++) {
+            sum += loadRest(cells[i]);
+        }
+        loaded = sum;
     }
 
-    /// Loads all but the first line of so many cells.
-    private long loadRest(int count) {
-        int listed = 0;
-        for (int i = 0; i < count; i++) {
-            long end = cells[i] + Math.min(Cell.size(cells[i]), MAX_LOADED_BYTES);
-            for (long line = (cells[i] & -LINE_BYTES) + LINE_BYTES; line < end; line += LINE_BYTES) {
-                lines[listed++] = line;
-            }
+    /// Loads all but the first line of a cell. The fewer instructions that takes, the more misses overlap.
+    private static int loadRest(long cell) {
+        long last = cell + Math.min(Cell.size(cell), MAX_LOADED_BYTES) - Integer.BYTES;
+        int sum = Native.getInt(last);
+        long line = cell;
+        for (long end = cell + ((last - cell) & -(4 * LINE_BYTES)); line != end; line += 4 * LINE_BYTES) {
+            sum += Native.getInt(line + LINE_BYTES)
+                    + Native.getInt(line + 2 * LINE_BYTES)
+                    + Native.getInt(line + 3 * LINE_BYTES)
+                    + Native.getInt(line + 4 * LINE_BYTES);
         }
-        long sum = 0;
-        for (int i = 0; i < listed; i++) {
-            sum += load(lines[i]);
+        for (long end = cell + ((last - cell) & -LINE_BYTES); line != end; line += LINE_BYTES) {
+            sum += Native.getInt(line + LINE_BYTES);
         }
         return sum;
     }
@@ -146,7 +149,7 @@ public final class CellPrefetcher implements Prefetcher {
     /// The key's row, or else a free one, or else one to take from another key.
     private int rowOf(int keyHash) {
         int first = firstRowOf(keyHash);
-        for (int row = first; row < first + NEARBY_ROWS * ROW_LONGS; row += ROW_LONGS) {
+        for (int row = first; row != first + NEARBY_ROWS * ROW_LONGS; row += ROW_LONGS) {
             if (remembered[row] == tagOf(keyHash) || isFree(row)) {
                 return row;
             }
@@ -166,9 +169,5 @@ public final class CellPrefetcher implements Prefetcher {
 
     private boolean isFree(int row) {
         return (int) remembered[row] != rows;
-    }
-
-    private static int load(long address) {
-        return Memory.ALL.get(ValueLayout.JAVA_BYTE, address);
     }
 }
