@@ -99,13 +99,14 @@ public final class EventCost {
                 holding.start((Ownership) ownership.newInstance(Arrays.copyOf(given, ownership.getParameterCount())));
                 cursor.add(holding);
             }
+            if (!Boolean.getBoolean("inTurn")) cursor.checkWarmth(); // Only a warm cursor goes bin by bin.
             cursors.add(cursor);
         }
         return events -> {
             long from = done(cursors);
             while (done(cursors) - from < events) {
                 boolean worked = state.doWork();
-                for (Cursor cursor : cursors) worked |= !state.isFull() && cursor.advance(Long.MAX_VALUE, 512);
+                for (Cursor cursor : cursors) worked |= !state.isFull() && cursor.advance(Long.MAX_VALUE, Integer.getInteger("slice", 12_288));
                 context.rota().endCycle();
                 if (!worked) java.util.concurrent.locks.LockSupport.parkNanos(1_000_000);
             }

@@ -40,15 +40,20 @@ public final class MemoryLane implements Appender, LogReader {
     public LogRecord peek() {
         LogRecord record = fetched.peek();
         if (record != null) return record;
+        fetch();
+        return fetched.peek();
+    }
+
+    private void fetch() {
         ByteBuffer batch = stored.get(next);
         next = next + 1 == stored.size() ? repeatFrom : next + 1;
         fetched.add(ByteBuffer.allocate(batch.remaining()).put(batch.duplicate()).putLong(0, fetched.fetchOffset()).flip(), null);
-        return fetched.peek();
     }
 
     public void advance() { fetched.advance(); }
     public long position() { return fetched.position(); }
-    public void preview(int limit, Consumer<LogRecord> visitor) { fetched.preview(limit, visitor); }
+    public void preview(int limit, Consumer<LogRecord> visitor) { if (fetched.fetches() < 2) fetch(); fetched.preview(limit, visitor); }
+    public void skipTo(long offset) { fetched.skipTo(offset); }
     public boolean atEnd() { return false; }
     public void close() {}
     public void gather(long intervalMs) {}

@@ -110,6 +110,11 @@ final class KafkaReader implements LogReader {
     }
 
     @Override
+    public void skipTo(long offset) {
+        records.skipTo(offset);
+    }
+
+    @Override
     public long position() {
         return records.position();
     }

@@ -116,10 +116,14 @@ final class RecordCursor implements LogRecord {
         return value;
     }
 
-    /// Most records have no header at all.
+    @Override
+    public boolean isBare() {
+        return headersStart < recordEnd && bytes[headersStart] == 0;
+    }
+
     @Override
     public @Nullable Slice header(byte[] name) {
-        return headersStart < recordEnd && bytes[headersStart] == 0 ? null : search(name);
+        return isBare() ? null : search(name);
     }
 
     @Override

@@ -22,6 +22,12 @@ public final class Announcements {
                 .collect(Collectors.toCollection(ArrayDeque::new));
     }
 
+    /// The offset at which the next one comes, or [Long#MAX_VALUE].
+    public long nextOffset() {
+        Placed next = coming.peek();
+        return next == null ? Long.MAX_VALUE : next.offset();
+    }
+
     /// Takes the next version that comes before the record at an offset, or gives null.
     public @Nullable JobVersion pollBefore(long offset) {
         Placed next = coming.peek();

@@ -260,9 +260,10 @@ public final class Cursor implements BinCursor, AutoCloseable {
     /// change nothing but their bins, and go straight there.
     private void read(LogReader records, long limit, long presentMs) {
         boolean followsPlain = false;
+        boolean mayBatch = isWarm && !mayDefer && isBehind() && isSettled() && !dispatcher.isSettlingAwaited();
         long lastStampMs = 0;
         while (quantum.remains()) {
-            if (!order.waits()) {
+            if (!order.waits() && dispatcher.batches.nextNeeded(position + 1) == position + 1) {
                 dispatcher.prepare(records);
             }
             LogRecord record = records.peek();
@@ -284,9 +285,15 @@ public final class Cursor implements BinCursor, AutoCloseable {
             quantum.spendOnPassing(record);
             followsPlain = isPlain && timeMs() < runner.cutMs();
             isMidRecord = false;
-            position++;
-            records.advance();
-            if (position == dispatcher.appliedThrough() + 1) {
+            if (mayBatch && followsPlain && !keepsEvents()) {
+                mayBatch = false;
+                dispatcher.batches.run(records, record, timeMs(), Math.min(limit, announcements.nextOffset()));
+            }
+            long needed = Math.min(dispatcher.batches.nextNeeded(++position), limit);
+            records.skipTo(needed);
+            if (needed > position) {
+                position = needed;
+            } else if (position == dispatcher.appliedThrough() + 1) {
                 return; // It is settled here, which a checkpoint may be waiting for.
             }
         }

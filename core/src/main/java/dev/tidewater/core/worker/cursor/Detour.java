@@ -173,12 +173,21 @@ final class Detour {
         return isBarred || runner.passesOver(record) || mayBeginToWait ? Long.MAX_VALUE : atMs;
     }
 
-    private static boolean isTick(LogRecord record) {
+    long timeAt(LogRecord record, long beforeMs) {
+        return timeAt(record, beforeMs, upgrades, stamps, runner);
+    }
+
+    /// Whether a plain event has the time of the one just before it, whose stamp it shares.
+    boolean isAlike(LogRecord event, long beforeMs) {
+        return stamps == null || stamps.isSound(event, beforeMs);
+    }
+
+    static boolean isTick(LogRecord record) {
         return Control.isIn(record) && record.value().isNull();
     }
 
     private void pass(LogRecord record) {
-        timeMs = timeAt(record, timeMs, upgrades, stamps, runner);
+        timeMs = timeAt(record, timeMs);
         Holding holding = isTick(record) ? null : members.get(runner.binOf(record));
         if (holding == null || hasApplied(holding, record)) {
             return;
@@ -188,10 +197,7 @@ final class Detour {
             lookahead.reach(record.offset());
         }
         Holding.Copy copy = requireNonNull(holding.copy());
-        if (copy.blockedAt != begunAt && timeMs != Long.MAX_VALUE && apply(holding, copy, record)) {
-            copy.aheadThrough = record.offset();
-            copy.aheadMs = timeMs;
-            appliedThrough = Math.max(appliedThrough, record.offset());
+        if (copy.blockedAt != begunAt && timeMs != Long.MAX_VALUE && applyAhead(holding, record, timeMs, isFresh)) {
             itemsLeft -= runner.lastItems();
             timeMs = itemsLeft > 0 ? timeMs : Long.MAX_VALUE;
         } else {
@@ -203,9 +209,16 @@ final class Detour {
     }
 
     /// No timer runs here, since the cursor may yet be settled before its time.
-    private boolean apply(Holding holding, Holding.Copy copy, LogRecord record) {
-        return copy.bin.nextDueMs() > timeMs
-                ? applier.apply(holding, record, timeMs)
-                : isFresh && passer.apply(holding, record, timeMs);
+    boolean applyAhead(Holding holding, LogRecord record, long atMs, boolean mayPassWindows) {
+        Holding.Copy copy = requireNonNull(holding.copy());
+        boolean isApplied = copy.bin.nextDueMs() > atMs
+                ? applier.apply(holding, record, atMs)
+                : mayPassWindows && passer.apply(holding, record, atMs);
+        if (isApplied) {
+            copy.aheadThrough = record.offset();
+            copy.aheadMs = atMs;
+            appliedThrough = Math.max(appliedThrough, copy.aheadThrough);
+        }
+        return isApplied;
     }
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Takes a cursor's data records to their bins: in turn, ahead of timers that are due, or on a [Detour].
 final class Dispatcher {
+    final BatchRun batches;
     private final Stage stage;
     private final BinRunner runner;
     private final Upgrades upgrades;
@@ -40,9 +41,15 @@ final class Dispatcher {
         this.quantum = quantum;
         this.lookahead = new Lookahead(
                 new TimerPrefetcher(runner, stage, members, timetable),
-                keyHash -> members.get(stage.binOf(keyHash)) != null);
+                this::isToBeApplied);
         this.detour = new Detour(
                 runner, upgrades, stamps, lookahead, members, quantum, this::applyAt, this::applyPastWindows);
+        this.batches = new BatchRun(runner, members, detour, quantum, stage.binsPerLane());
+    }
+
+    private boolean isToBeApplied(LogRecord record) {
+        Holding holding = members.get(stage.binOf(record.keyHash()));
+        return holding != null && !Detour.hasApplied(holding, record);
     }
 
     /// Has the cells of the reader's next records brought near. Call [LogReader#peek] afterwards.
@@ -124,6 +131,10 @@ final class Dispatcher {
         isSettlingAwaited = isAwaited;
     }
 
+    boolean isSettlingAwaited() {
+        return isSettlingAwaited;
+    }
+
     /// For a replay that output waits for, while its cells are still in the store.
     void setLooksFar(boolean isFar) {
         looksFar = isFar;
@@ -131,6 +142,7 @@ final class Dispatcher {
 
     void onBinAdded() {
         detour.beginAgain();
+        batches.forget();
     }
 
     private boolean applyAt(Holding holding, LogRecord record, long atMs) {

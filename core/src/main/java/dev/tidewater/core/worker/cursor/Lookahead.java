@@ -5,7 +5,7 @@ import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.state.Prefetcher;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /// Tells a [Prefetcher] the keys of a source's next records, a few at a time.
 final class Lookahead implements Consumer<LogRecord> {
@@ -14,15 +14,15 @@ final class Lookahead implements Consumer<LogRecord> {
     private static final int USUAL_RECORDS = 4 * Prefetcher.MAX_EXPECTED;
 
     private final Prefetcher prefetcher;
-    private final IntPredicate isHeld;
+    private final Predicate<LogRecord> isHeld;
     private final int[] keyHashes = new int[MAX_RECORDS];
     private final long[] offsets = new long[MAX_RECORDS];
     private int count;
     private int told;
     private long seenThrough = Offsets.BEFORE_ALL;
 
-    /// `isHeld` says whether the records with a key hash will be applied, and not passed over.
-    Lookahead(Prefetcher prefetcher, IntPredicate isHeld) {
+    /// `isHeld` says whether a record will be applied, and not passed over.
+    Lookahead(Prefetcher prefetcher, Predicate<LogRecord> isHeld) {
         this.prefetcher = prefetcher;
         this.isHeld = isHeld;
     }
@@ -55,7 +55,7 @@ final class Lookahead implements Consumer<LogRecord> {
     public void accept(LogRecord record) {
         int hash = record.keyHash();
         seenThrough = record.offset();
-        if (isHeld.test(hash)) {
+        if (isHeld.test(record)) {
             offsets[count] = seenThrough;
             keyHashes[count++] = hash;
         }
