@@ -52,7 +52,7 @@ public final class MemoryLane implements Appender, LogReader {
 
     public void advance() { fetched.advance(); }
     public long position() { return fetched.position(); }
-    public void preview(int limit, Consumer<LogRecord> visitor) { if (fetched.fetches() < 2) fetch(); fetched.preview(limit, visitor); }
+    public void preview(int limit, Consumer<LogRecord> visitor) { while (fetched.fetchOffset() < position() + limit) fetch(); fetched.preview(limit, visitor); }
     public void skipTo(long offset) { fetched.skipTo(offset); }
     public boolean atEnd() { return false; }
     public void close() {}

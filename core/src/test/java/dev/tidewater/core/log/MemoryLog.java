@@ -32,6 +32,11 @@ public final class MemoryLog implements Log {
         }
 
         @Override
+        public boolean isBare() {
+            return named.isEmpty() && key.array() == value.array();
+        }
+
+        @Override
         public Slice header(byte[] name) {
             return named.get(ByteBuffer.wrap(name));
         }

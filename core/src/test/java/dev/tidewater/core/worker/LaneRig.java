@@ -1,5 +1,6 @@
 package dev.tidewater.core.worker;
 
+import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.core.bin.AgendaBudget;
@@ -50,6 +51,7 @@ public final class LaneRig {
     public long nowMs = 1_000_000;
 
     private final Layout layout;
+    private final Rewinds rewinds;
     private final List<MemoryLog.Stored> events;
 
     public LaneRig(Job job, int bins) {
@@ -57,6 +59,11 @@ public final class LaneRig {
     }
 
     public LaneRig(Job job, int bins, long agendaBytes) {
+        this(job, bins, agendaBytes, Rewinds.NONE);
+    }
+
+    public LaneRig(Job job, int bins, long agendaBytes, Rewinds rewinds) {
+        this.rewinds = rewinds;
         layout = new Layout(Flow.graphOf(job, Map.of()), new JobSpec(1, bins, 1, 1, "secret", Map.of()));
         Clock clock = stub(Clock.class, _ -> nowMs);
         MemoryLog.Topics topics = new MemoryLog.Topics();
@@ -72,7 +79,7 @@ public final class LaneRig {
                 clock,
                 new Signer(layout.spec()),
                 new HeldOutput.Budget(0),
-                new Scheduler(clock, log::stalledMs, WorkerSettings.DEFAULT.sliceItems()),
+                new Scheduler(clock, log::stalledMs, WorkerSettings.DEFAULT.sliceItems(), WorkerSettings.DEFAULT.backlogItems()),
                 new TimeAccount(clock),
                 new AgendaBudget(agendaBytes),
                 new OutputBudget(Long.MAX_VALUE),
@@ -93,6 +100,11 @@ public final class LaneRig {
 
     void append(long timeMs, byte[] key, byte[] value) {
         events.add(new MemoryLog.Stored(events.size(), timeMs, Slice.of(key), Slice.of(value), Map.of()));
+    }
+
+    /// Appends a record that is [dev.tidewater.core.log.LogRecord#isBare].
+    public void appendBare(long timeMs, byte[] key) {
+        append(timeMs, key, key);
     }
 
     /// Adds a bin whose output goes to `observer`, and then to its holding.
@@ -123,7 +135,9 @@ public final class LaneRig {
     }
 
     BinRunner newRunner() {
-        return new BinRunner(layout, LANE, context.signer());
+        BinRunner runner = new BinRunner(layout, LANE, context.signer());
+        runner.setRewinds(rewinds);
+        return runner;
     }
 
     /// Answers every call by the name of its method.

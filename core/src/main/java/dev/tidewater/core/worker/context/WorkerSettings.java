@@ -18,6 +18,12 @@ public record WorkerSettings(
     public static final WorkerSettings DEFAULT =
             new WorkerSettings(200, 5_000, 32 << 20, 32 << 20, 64 << 20, 1_000, 512);
 
+    /// What takes the place of [#sliceItems] in a backlog. Limits on memory are checked between turns, and a usual
+    /// slice may write a MiB.
+    public int backlogItems() {
+        return sliceItems * Math.clamp(backlogBytes >> 20, 1, 64);
+    }
+
     /// The time between the checkpoints of a bin that has a warm standby.
     public long rareCheckpointMs() {
         return 60 * checkpointMs;

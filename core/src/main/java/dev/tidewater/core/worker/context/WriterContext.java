@@ -51,7 +51,7 @@ public record WriterContext(
                 clock,
                 signer,
                 held,
-                new Scheduler(clock, log::stalledMs, settings.sliceItems()),
+                new Scheduler(clock, log::stalledMs, settings.sliceItems(), settings.backlogItems()),
                 account,
                 new AgendaBudget(settings.agendaBytes()),
                 new OutputBudget(settings.backlogBytes()),

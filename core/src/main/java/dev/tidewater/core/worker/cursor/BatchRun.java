@@ -1,5 +1,6 @@
 package dev.tidewater.core.worker.cursor;
 
+import dev.tidewater.core.worker.schedule.Quantum;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.bin.Bin;

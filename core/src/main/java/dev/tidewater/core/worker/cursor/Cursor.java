@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNullElse;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bridge.LaneReaders;
-import dev.tidewater.core.ledger.Announcements;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.LogGapException;
@@ -65,7 +64,6 @@ public final class Cursor implements BinCursor, AutoCloseable {
     private final Stage stage;
     private final BinRunner runner;
     private final Upgrades upgrades;
-    private final Announcements announcements;
     private final Listener listener;
     private final CursorMembers members;
     private final Quantum quantum;
@@ -119,7 +117,6 @@ public final class Cursor implements BinCursor, AutoCloseable {
         this.stage = context.layout().stage(lane.stage());
         this.runner = runner;
         this.upgrades = new Upgrades(context, runner, start.versions());
-        this.announcements = new Announcements(runner.rewinds());
         this.listener = listener;
         this.stamps = context.layout().goesByStamps(stage)
                 ? new Stamps(context, lane, runner.rewinds(), quantum, start.distrustsStamps())
@@ -287,7 +284,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
             isMidRecord = false;
             if (mayBatch && followsPlain && !keepsEvents()) {
                 mayBatch = false;
-                dispatcher.batches.run(records, record, timeMs(), Math.min(limit, announcements.nextOffset()));
+                dispatcher.batches.run(records, record, timeMs(), limit);
             }
             long needed = Math.min(dispatcher.batches.nextNeeded(++position), limit);
             records.skipTo(needed);
@@ -311,7 +308,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
 
     /// Takes the record as far as the budget and warm cells allow, and returns whether it is done. It can be resumed.
     private boolean apply(LogReader records, LogRecord record, long presentMs) {
-        for (JobVersion lost; (lost = announcements.pollBefore(position)) != null; ) {
+        for (JobVersion lost; (lost = upgrades.announcements.pollBefore(position)) != null; ) {
             addVersion(lost.notBefore(untouchedMs()), order);
         }
         Control control = null;

@@ -1,5 +1,6 @@
 package dev.tidewater.core.worker.cursor;
 
+import dev.tidewater.api.Headers;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import java.util.ArrayList;
@@ -165,5 +166,10 @@ final class EventBatch implements LogRecord {
     @Override
     public @Nullable Slice header(byte[] name) {
         return null;
+    }
+
+    @Override
+    public Headers headers() {
+        return Headers.NONE;
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.core.worker.cursor;
 
+import dev.tidewater.core.ledger.Announcements;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.model.JobVersion;
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /// The later versions of the job that a cursor has met in its lane, or took from its checkpoint.
 final class Upgrades {
+    final Announcements announcements;
+
     private final WriterContext context;
     private final BinRunner runner;
     /// Numbers and times both ascend.
@@ -23,6 +26,7 @@ final class Upgrades {
     Upgrades(WriterContext context, BinRunner runner, List<JobVersion> known) {
         this.context = context;
         this.runner = runner;
+        this.announcements = new Announcements(runner.rewinds());
         this.versions = new ArrayList<>(known);
         load();
     }

@@ -43,14 +43,15 @@ public final class Scheduler {
         FRESH,
         /// There are no events to shield, so each task gets a full turn.
         EVEN,
-        /// All of it is old, so cost is what counts. A cycle has many such rounds, which makes its upkeep rarer and
-        /// its appends larger.
+        /// All of it is old, so cost is what counts. Turns are long, so that a lane's state stays in the processor's
+        /// cache. A cycle has many rounds, since cold cells can cut turns short.
         BACKLOG
     }
 
     private final Clock clock;
     private final LongSupplier logStalledMs;
     private final int fullTurnItems;
+    private final int backlogTurnItems;
     private final Quantum quantum;
     private final RunQueue[] queues =
             Arrays.stream(Share.values()).map(RunQueue::new).toArray(RunQueue[]::new);
@@ -74,7 +75,8 @@ public final class Scheduler {
     private boolean holdsStandbysBack;
 
     /// @param logStalledMs see [dev.tidewater.core.log.Log#stalledMs]
-    public Scheduler(Clock clock, LongSupplier logStalledMs, int fullTurnItems) {
+    public Scheduler(Clock clock, LongSupplier logStalledMs, int fullTurnItems, int backlogTurnItems) {
+        this.backlogTurnItems = backlogTurnItems;
         this.clock = clock;
         this.logStalledMs = logStalledMs;
         this.fullTurnItems = fullTurnItems;
@@ -161,9 +163,10 @@ public final class Scheduler {
 
     private boolean runEach(RunQueue queue) {
         int turns = queue.size();
-        boolean worked = queue.runNext(fullTurnItems);
+        int items = mode == Mode.BACKLOG && queue.share != Share.LOADS ? backlogTurnItems : fullTurnItems;
+        boolean worked = queue.runNext(items);
         while (--turns > 0 && (queue.share == Share.LOADS || hasTime())) {
-            worked |= queue.runNext(fullTurnItems);
+            worked |= queue.runNext(items);
         }
         queue.owedNs = 0;
         return worked;

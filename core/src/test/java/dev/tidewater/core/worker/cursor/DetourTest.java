@@ -1,5 +1,8 @@
 package dev.tidewater.core.worker.cursor;
 
+import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.ledger.Rollback;
+import dev.tidewater.core.ledger.Rewinds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -159,8 +162,26 @@ class DetourTest {
         }
     }
 
+    /// The version begins with the record at offset 100. It is never loaded, so nothing from there on can run.
+    @Test
+    void noBinPassesAVersionThatARollbackAnnounces() {
+        var announced = new Rollback.Announcement(100, List.of(new JobVersion(2, "second", 0, 0, List.of())));
+        Rollback rollback = new Rollback(1, 0, null, List.of(), 0, null, List.of(), null, announced);
+        Cursor cursor = rigWhoseFirstBinIsCold(new Rewinds(List.of(), List.of(rollback))).cursor;
+
+        cursor.advance(Long.MAX_VALUE, 512);
+        isCold = false;
+        IntStream.range(0, 3).forEach(_ -> cursor.advance(Long.MAX_VALUE, 512));
+
+        assertThat(applied).hasSize(100).allMatch(offset -> offset < 100);
+    }
+
     private LaneRig rigWhoseFirstBinIsCold() {
-        LaneRig rig = new LaneRig(new Reading(), 4);
+        return rigWhoseFirstBinIsCold(Rewinds.NONE);
+    }
+
+    private LaneRig rigWhoseFirstBinIsCold(Rewinds rewinds) {
+        LaneRig rig = new LaneRig(new Reading(), 4, 1 << 30, rewinds);
         for (int offset = 0; offset < RECORDS; offset++) {
             rig.append(1 + offset / 10, new byte[] {(byte) offset});
         }

@@ -23,7 +23,7 @@ class SchedulerTest implements Clock {
     private final Map<String, Long> spentNs = new HashMap<>();
     private long nowNs;
     private long stalledMs;
-    private final Scheduler scheduler = new Scheduler(this, () -> stalledMs, 512);
+    private final Scheduler scheduler = new Scheduler(this, () -> stalledMs, 512, 4096);
 
     @Override
     public long nowNs() {
