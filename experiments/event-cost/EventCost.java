@@ -107,7 +107,6 @@ public final class EventCost {
             while (done(cursors) - from < events) {
                 boolean worked = state.doWork();
                 for (Cursor cursor : cursors) worked |= !state.isFull() && cursor.advance(Long.MAX_VALUE, Integer.getInteger("slice", 24_576));
-                context.rota().endCycle();
                 if (!worked) java.util.concurrent.locks.LockSupport.parkNanos(1_000_000);
             }
             return done(cursors) - from;

@@ -137,7 +137,9 @@ final class WindowTable {
 
     /// Whether the row is this key's, and has not been removed.
     boolean holds(int row, Slice key) {
-        return byteAt(row) == key.length() && Slice.areEqual(rows, row + 1, key.array(), key.offset(), key.length()) && !isRemoved(row);
+        return byteAt(row) == key.length()
+                && Slice.areEqual(rows, row + 1, key.array(), key.offset(), key.length())
+                && !isRemoved(row);
     }
 
     Slice key(int row, Slice into) {

@@ -1,9 +1,9 @@
 package dev.tidewater.core.log;
 
-import java.nio.ByteOrder;
+import dev.tidewater.api.ByteWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import dev.tidewater.api.ByteWriter;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package dev.tidewater.core.wire;
 
-import dev.tidewater.api.graph.Varints;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.graph.Varints;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import java.util.function.Consumer;

@@ -1,6 +1,5 @@
 package dev.tidewater.core.worker;
 
-import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.core.bin.AgendaBudget;
@@ -9,6 +8,7 @@ import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bin.MapCells;
 import dev.tidewater.core.bin.Output;
 import dev.tidewater.core.ledger.Checkpoint;
+import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Clock;
@@ -79,7 +79,11 @@ public final class LaneRig {
                 clock,
                 new Signer(layout.spec()),
                 new HeldOutput.Budget(0),
-                new Scheduler(clock, log::stalledMs, WorkerSettings.DEFAULT.sliceItems(), WorkerSettings.DEFAULT.backlogItems()),
+                new Scheduler(
+                        clock,
+                        log::stalledMs,
+                        WorkerSettings.DEFAULT.sliceItems(),
+                        WorkerSettings.DEFAULT.backlogItems()),
                 new TimeAccount(clock),
                 new AgendaBudget(agendaBytes),
                 new OutputBudget(Long.MAX_VALUE),

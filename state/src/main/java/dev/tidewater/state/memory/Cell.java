@@ -1,13 +1,11 @@
 package dev.tidewater.state.memory;
 
-import java.util.Arrays;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Slice;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /// A cell in memory, read in place at its address.
 ///

@@ -1,7 +1,6 @@
 package dev.tidewater.state.memory;
 
 import dev.tidewater.core.log.Slice;
-import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 
 /// Finds one writer's cells by hash: open addressing within pages, and a directory that picks the page by the

@@ -1,7 +1,6 @@
 package dev.tidewater.state.memory;
 
 import dev.tidewater.core.state.Prefetcher;
-import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 
 /// Remembers where the cells are that each key read last, in the order of the reads. Before the key's next event it

@@ -1,8 +1,8 @@
 package dev.tidewater.tools.bench;
 
-import dev.tidewater.tools.Unchecked;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.tools.Tasks;
+import dev.tidewater.tools.Unchecked;
 import dev.tidewater.tools.load.Load;
 import dev.tidewater.tools.load.Output;
 import java.util.LinkedHashMap;
@@ -23,7 +23,8 @@ final class BacklogTrial {
             double engineCpuS,
             double brokerCpuS,
             long diskReadBytes,
-            long diskWrittenBytes, ThreadTimes threads) {}
+            long diskWrittenBytes,
+            ThreadTimes threads) {}
 
     private final Rig rig;
     private final Case spec;
@@ -64,7 +65,8 @@ final class BacklogTrial {
                 throw new IllegalStateException("The backlog was gone too soon to be measured. Use a larger --scale.");
             }
             double seconds = (last.timeNs() - first.timeNs()) / 1e9;
-            Rig.progress("%.0f ns an event for %.1f s, by process and thread: %s".formatted(cpuS * 1e9 / events, seconds, last.threads().describeSince(first.threads(), events)));
+            Rig.progress("%.0f ns an event for %.1f s, by process and thread: %s"
+                    .formatted(cpuS * 1e9 / events, seconds, last.threads().describeSince(first.threads(), events)));
             Map<String, Double> figures = new LinkedHashMap<>();
             figures.put("events_per_s", events / seconds);
             figures.put("events_per_cpu_s", events / cpuS);
@@ -95,7 +97,8 @@ final class BacklogTrial {
                         Processors.cpuSeconds(pids),
                         Processors.cpuSeconds(rig.brokers().pids()),
                         Processors.diskReadBytes(pids),
-                        Processors.diskWrittenBytes(pids), Unchecked.get(() -> ThreadTimes.of(pids)));
+                        Processors.diskWrittenBytes(pids),
+                        Unchecked.get(() -> ThreadTimes.of(pids)));
             }
             if (started && engine.pids().stream().map(ProcessHandle::of).anyMatch(Optional::isEmpty)) {
                 throw new IllegalStateException("A process of the engine ended after " + now + " scores."

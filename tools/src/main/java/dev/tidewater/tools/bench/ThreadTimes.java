@@ -22,7 +22,8 @@ record ThreadTimes(Map<Path, Used> byThread) {
                 for (Path thread : threads.toList()) {
                     try {
                         String name = Files.readString(thread.resolve("comm")).replaceAll("[-#\\d\\s]*$", "");
-                        String ns = Files.readString(thread.resolve("schedstat")).split(" ", 2)[0];
+                        String ns =
+                                Files.readString(thread.resolve("schedstat")).split(" ", 2)[0];
                         byThread.put(thread, new Used(pids.indexOf(pid) + ":" + name, Long.parseLong(ns)));
                     } catch (IOException _) {
                         // It has ended.

@@ -1,6 +1,5 @@
 package dev.tidewater.core.worker.cursor;
 
-import dev.tidewater.core.worker.schedule.Quantum;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.bin.Bin;
@@ -9,13 +8,14 @@ import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.state.Prefetcher;
 import dev.tidewater.core.worker.holding.Holding;
+import dev.tidewater.core.worker.schedule.Quantum;
 import java.util.BitSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// Applies a backlog's next events bin by bin, so that a key's state is still in the processor's cache for its next
-/// event. The bins go ahead of their cursor as on a [Detour]. The cursor then reads only the records that move its time,
-/// and those that their bins had to leave. See `journal/bin-by-bin.md`.
+/// event. The bins go ahead of their cursor as on a [Detour]. The cursor then reads only the records that move its
+/// time, and those that their bins had to leave. See `journal/bin-by-bin.md`.
 final class BatchRun {
     private static final int FEWEST_RECORDS = 16;
 

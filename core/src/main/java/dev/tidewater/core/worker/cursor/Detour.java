@@ -162,7 +162,8 @@ final class Detour {
         }
         long atMs = Math.max(beforeMs, record.timestampMs());
         // A record without a key may be a handoff or an upgrade, which must find that no later record has been applied.
-        boolean mayBeOrder = (record.key().isNull() && !isTick(record)) || record.offset() >= upgrades.announcements.nextOffset();
+        boolean mayBeOrder =
+                (record.key().isNull() && !isTick(record)) || record.offset() >= upgrades.announcements.nextOffset();
         boolean isBeyondCut = beforeMs < runner.cutMs() && atMs >= runner.cutMs();
         boolean mayBeFencedOff = runner.undeclaredOriginOf(record) != null;
         boolean isBarred = mayBeOrder || isBeyondCut || mayBeFencedOff || !upgrades.isLoadedThrough(atMs);

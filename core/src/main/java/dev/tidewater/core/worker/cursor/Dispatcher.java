@@ -39,9 +39,7 @@ final class Dispatcher {
         this.members = members;
         this.timetable = timetable;
         this.quantum = quantum;
-        this.lookahead = new Lookahead(
-                new TimerPrefetcher(runner, stage, members, timetable),
-                this::isToBeApplied);
+        this.lookahead = new Lookahead(new TimerPrefetcher(runner, stage, members, timetable), this::isToBeApplied);
         this.detour = new Detour(
                 runner, upgrades, stamps, lookahead, members, quantum, this::applyAt, this::applyPastWindows);
         this.batches = new BatchRun(runner, members, detour, quantum, stage.binsPerLane());

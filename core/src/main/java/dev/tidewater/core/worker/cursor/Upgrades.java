@@ -1,8 +1,8 @@
 package dev.tidewater.core.worker.cursor;
 
-import dev.tidewater.core.ledger.Announcements;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.ledger.Announcements;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.worker.context.WriterContext;
 import java.util.ArrayList;

@@ -70,13 +70,18 @@ class BatchRunTest {
     }
 
     private void hold(int bin, int oneColdIn) {
-        rig.hold(bin, () -> ++reads % oneColdIn == 0, output -> answers.add(
-                new Answer(output.offset, Codecs.decode(Codecs.strings(), output.value.toArray()))));
+        rig.hold(
+                bin,
+                () -> ++reads % oneColdIn == 0,
+                output -> answers.add(
+                        new Answer(output.offset, Codecs.decode(Codecs.strings(), output.value.toArray()))));
         rig.cursor.checkWarmth();
     }
 
     private void assertAnsweredBefore(long position) {
-        assertThat(answers.stream().sorted(Comparator.comparingLong(Answer::offset)).toList())
+        assertThat(answers.stream()
+                        .sorted(Comparator.comparingLong(Answer::offset))
+                        .toList())
                 .isEqualTo(rightAnswers(position));
     }
 
@@ -96,7 +101,9 @@ class BatchRunTest {
 
         @Override
         public void define(Flow flow, Params params) {
-            flow.source("in", Codecs.bytes(), Codecs.bytes()).process("count", this).sink("out", Codecs.strings());
+            flow.source("in", Codecs.bytes(), Codecs.bytes())
+                    .process("count", this)
+                    .sink("out", Codecs.strings());
         }
 
         @Override

@@ -1,8 +1,5 @@
 package dev.tidewater.core.worker.cursor;
 
-import dev.tidewater.core.model.JobVersion;
-import dev.tidewater.core.ledger.Rollback;
-import dev.tidewater.core.ledger.Rewinds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +12,9 @@ import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.Params;
 import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
+import dev.tidewater.core.ledger.Rewinds;
+import dev.tidewater.core.ledger.Rollback;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.worker.LaneRig;
 import java.util.ArrayList;
 import java.util.HashSet;
