@@ -4,12 +4,14 @@ import com.google.protobuf.WireFormat;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /// Reads a Protobuf message's fields in the order of their numbers, as any usual writer leaves them. A field that is
 /// not next reads as absent. It never throws: input that is malformed, or just unusual, is not read to its end.
 final class PlainFields {
     private static final VarHandle LOW_FIRST =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle PAIR = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int[] EMPTY = {};
     private static final int LOST = Integer.MAX_VALUE;
 
@@ -79,23 +81,32 @@ final class PlainFields {
             at = LOST;
             return EMPTY;
         }
-        int next = at;
-        for (int i = 0; next < listEnd; i++) {
-            long varint = bytes[next];
-            if (varint >= 0) {
-                next++;
-            } else if (bytes[next + 1] >= 0) {
-                varint = (varint & 0x7f) | (long) bytes[next + 1] << 7;
-                next += 2;
-            } else {
-                at = next;
-                varint = varint();
-                next = at;
-            }
-            list[i] = (int) NumberField.Kind.fromVarint(kind, varint);
+        int count = listEnd < bytes.length ? readShort(list) : 0;
+        while (at < listEnd) {
+            list[count++] = (int) varint();
         }
-        at = next == listEnd ? next : LOST;
+        if (kind == NumberField.Kind.SINT32) {
+            Arrays.setAll(list, i -> (int) NumberField.Kind.fromVarint(kind, list[i]));
+        }
+        at = at == listEnd ? at : LOST;
         return list;
+    }
+
+    /// Fills a list as far as its varints have one or two bytes, with no branch on which. Returns how far that is.
+    private int readShort(int[] list) {
+        int next = at;
+        int count = 0;
+        for (; count < list.length; count++) {
+            int pair = (char) PAIR.get(bytes, next);
+            if ((pair & 0x8080) == 0x8080) {
+                break;
+            }
+            int more = pair >>> 7 & 1;
+            list[count] = (pair & 0x7f) | (pair >>> 1 & 0x3f80 & -more);
+            next += 1 + more;
+        }
+        at = next;
+        return count;
     }
 
     /// Each ends with its only byte whose high bit is clear.

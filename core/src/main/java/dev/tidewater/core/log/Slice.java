@@ -21,6 +21,7 @@ public final class Slice {
     }
 
     /// A length of -1 stands for null.
+    @SuppressWarnings("ReferenceEquality")
     public Slice set(byte[] newArray, int newOffset, int newLength) {
         if (array != newArray) { // Storing a reference costs far more than loading one.
             array = newArray;

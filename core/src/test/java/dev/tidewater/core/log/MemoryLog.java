@@ -32,6 +32,7 @@ public final class MemoryLog implements Log {
         }
 
         @Override
+        @SuppressWarnings("ReferenceEquality")
         public boolean isBare() {
             return named.isEmpty() && key.array() == value.array();
         }

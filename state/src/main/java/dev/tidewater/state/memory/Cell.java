@@ -2,10 +2,10 @@ package dev.tidewater.state.memory;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Slice;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 
 /// A cell in memory, read in place at its address.
 ///
@@ -85,16 +85,27 @@ public final class Cell {
         }
         long stored = cell + HEADER_BYTES;
         if (length < Long.BYTES) {
-            byte[] own = new byte[length];
-            Native.read(stored, own, 0, length);
-            return Arrays.equals(own, 0, length, key, offset, offset + length);
+            return MemorySegment.mismatch(
+                            Memory.ALL,
+                            stored,
+                            stored + length,
+                            MemorySegment.ofArray(key),
+                            offset,
+                            (long) offset + length)
+                    < 0;
         }
-        long difference = 0;
-        for (int word = length; word > 0; ) {
-            word = Math.max(word - Long.BYTES, 0);
-            difference |= Native.getLong(stored + word) ^ (long) WORD.get(key, offset + word);
+        int last = length - Long.BYTES;
+        long difference = differenceAt(0, stored, key, offset)
+                | differenceAt(Math.min(Long.BYTES, last), stored, key, offset)
+                | differenceAt(last, stored, key, offset);
+        for (int word = 2 * Long.BYTES; word < last; word += Long.BYTES) {
+            difference |= differenceAt(word, stored, key, offset);
         }
         return difference == 0;
+    }
+
+    private static long differenceAt(int word, long stored, byte[] key, int offset) {
+        return Native.getLong(stored + word) ^ (long) WORD.get(key, offset + word);
     }
 
     public static int hashOf(long cell) {

@@ -107,7 +107,7 @@ final class BatchRun {
                 needed.set((int) (offset - from));
             }
             to = offset + 1;
-            int bin = runner.binOf(record);
+            int bin = isPlain ? runner.binOfPlain(record) : runner.binOf(record);
             if (members.get(bin) == null) {
                 return;
             }

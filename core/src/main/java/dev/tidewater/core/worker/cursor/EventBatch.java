@@ -73,6 +73,7 @@ final class EventBatch implements LogRecord {
     }
 
     /// Adds a bare record with a key, which counts at `timeMs`.
+    @SuppressWarnings("ReferenceEquality")
     void add(LogRecord record, int bin, long timeMs) {
         Slice itsKey = record.key();
         Slice itsValue = record.value();
