@@ -1,5 +1,6 @@
 package dev.tidewater.cli;
 
+import dev.tidewater.node.config.JavaOptions;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.ConfigFile;
 import dev.tidewater.node.job.JobCreation;
@@ -34,7 +35,7 @@ final class CreateCommand extends Action {
 
     @Override
     public void run() {
-        Config config = ConfigFile.read(file).config(ConfigFile.ALL);
+        Config config = JavaOptions.adopt(ConfigFile.read(file).config(ConfigFile.ALL));
         RestoreRequest request = restore.request(this, parse("--shard", shard, Shard::parse), config.resolve("."))
                 .orElse(null);
         if (request == null) {

@@ -54,7 +54,8 @@ public final class ClientProperties {
                 known.validator.ensureValid(name, parsed);
             }
         } catch (ConfigException e) {
-            throw new IllegalArgumentException(e.getMessage(), e);
+            String advice = known.type == ConfigDef.Type.CLASS ? " Put a plug-in's jar in a folder, and name that in $TIDEWATER_PLUGINS." : "";
+            throw new IllegalArgumentException(e.getMessage() + advice, e);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tidewater.node;
 
+import dev.tidewater.node.config.JavaOptions;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.Topics;
@@ -46,7 +47,7 @@ public final class Cluster {
     private @Nullable Found found;
 
     public Cluster(Config config) {
-        this(config, null);
+        this(JavaOptions.adopt(config), null);
     }
 
     /// @param jars a folder of a node's own, for copies of the job's jars

@@ -1,5 +1,6 @@
 package dev.tidewater.node;
 
+import dev.tidewater.node.config.JavaOptions;
 import dev.tidewater.broker.LocalBroker;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.ConfigFile;
@@ -65,9 +66,7 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
 
     public List<String> command(List<String> extraFlags) {
         Config config = config();
-        List<String> given = config.find(Setting.JAVA_OPTIONS)
-                .map(text -> List.of(text.split("\\s+")))
-                .orElse(List.of());
+        List<String> given = JavaOptions.of(config);
         List<String> command = new ArrayList<>(role == Role.BROKER ? broker(config) : node(config));
         if (given.stream().anyMatch(Launch::choosesCollector)) {
             command.removeIf(Launch::choosesCollector);

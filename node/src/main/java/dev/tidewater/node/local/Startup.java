@@ -1,5 +1,6 @@
 package dev.tidewater.node.local;
 
+import dev.tidewater.node.config.JavaOptions;
 import static dev.tidewater.node.config.ConfigFile.ALL;
 
 import dev.tidewater.broker.LocalBroker;
@@ -86,6 +87,7 @@ final class Startup {
     /// Once the brokers run, `makeJob` returns the configuration that the other nodes start with.
     private void bringUp(Blueprint wanted, UnaryOperator<ConfigFile> makeJob) {
         ConfigFile file = directory.holdsCluster() ? resume(wanted) : found(wanted);
+        JavaOptions.adopt(file.config(ALL));
         Thread onInterrupt = undoOnInterrupt();
         try {
             startBrokers(file);

@@ -1,5 +1,12 @@
 package dev.tidewater.state.store;
 
+import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
+import software.amazon.awssdk.profiles.ProfileFileSupplier;
+import software.amazon.awssdk.regions.providers.AwsRegionProvider;
+import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
+import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
+import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
+import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
 import static java.net.HttpURLConnection.HTTP_PARTIAL;
 
 import dev.tidewater.state.io.SystemClock;
@@ -31,8 +38,7 @@ import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Error;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
-/// A store under a prefix of an S3 bucket. Credentials come from system properties, environment variables or the
-/// profile file, in that order.
+/// A store under a prefix of an S3 bucket. Credentials come from the SDK's usual chain, which renews those that expire.
 final class S3Store implements CheckpointStore {
     private static final int RANGE_NOT_SATISFIABLE = 416;
     /// The most that S3 takes in one request.
@@ -49,6 +55,7 @@ final class S3Store implements CheckpointStore {
     /// For how long the server may leave a request unanswered, at first.
     static final Duration SILENCE = Duration.ofSeconds(15);
 
+    private final DefaultCredentialsProvider credentials;
     private final SdkHttpClient http;
     private final S3Client client;
     private final S3Ranges ranges;
@@ -61,10 +68,9 @@ final class S3Store implements CheckpointStore {
     private S3Store(String bucket, String prefix, Region region, @Nullable URI endpoint) {
         this.bucket = bucket;
         this.prefix = prefix;
-        AwsCredentialsProvider credentials = AwsCredentialsProviderChain.of(
-                SystemPropertyCredentialsProvider.create(),
-                EnvironmentVariableCredentialsProvider.create(),
-                ProfileCredentialsProvider.create());
+        credentials = DefaultCredentialsProvider.builder()
+                .profileFile(ProfileFileSupplier.defaultSupplier())
+                .build();
         http = new S3Http(SILENCE, new SystemClock());
         client = S3Client.builder()
                 .region(region)
@@ -109,7 +115,7 @@ final class S3Store implements CheckpointStore {
             throw new IllegalArgumentException(
                     "an S3 store is written s3://bucket/prefix, with no credentials or port");
         }
-        String region = System.getenv().getOrDefault("AWS_REGION", "us-east-1");
+        String region = null;
         URI endpoint = null;
         for (String parameter :
                 uri.getQuery() == null ? new String[0] : uri.getQuery().split("&", -1)) {
@@ -123,7 +129,15 @@ final class S3Store implements CheckpointStore {
             }
         }
         String path = uri.getPath().replaceAll("^/+|/+$", "");
-        return new S3Store(bucket, path.isEmpty() ? "" : path + "/", Region.of(region), endpoint);
+        return new S3Store(bucket, path.isEmpty() ? "" : path + "/", region == null ? usualRegion(endpoint == null) : Region.of(region), endpoint);
+    }
+
+    /// Where the machine runs says nothing about a server that is not Amazon's.
+    private static Region usualRegion(boolean isAmazon) {
+        AwsRegionProvider configured = isAmazon
+                ? new DefaultAwsRegionProviderChain()
+                : new AwsRegionProviderChain(new SystemSettingsRegionProvider(), new AwsProfileRegionProvider());
+        return new AwsRegionProviderChain(configured, () -> Region.US_EAST_1).getRegion();
     }
 
     private static URI endpointOf(String url) {
@@ -230,6 +244,7 @@ final class S3Store implements CheckpointStore {
     public void close() {
         client.close();
         http.close();
+        credentials.close();
     }
 
     @Override
