@@ -40,6 +40,12 @@ public final class ClientProperties {
         if (name.equals(KafkaConfig.COMPRESSION) && !value.matches("none|gzip|snappy|lz4|zstd")) {
             throw new IllegalArgumentException("expected none, gzip, snappy, lz4 or zstd");
         }
+        if (name.equals(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG) || name.equals(AdminClientConfig.BOOTSTRAP_CONTROLLERS_CONFIG)) {
+            throw new IllegalArgumentException("leave this out, and give the brokers as 'kafka = HOST:PORT,HOST:PORT'");
+        }
+        if (KafkaConfig.OWN_PROPERTIES.contains(name)) {
+            new KafkaConfig("", Map.of(name, value)).checkOwnProperties();
+        }
         ConfigDef.ConfigKey known = AdminClientConfig.configDef().configKeys().get(name);
         if (known == null || value.contains("${")) {
             return;

@@ -1,5 +1,6 @@
 package dev.tidewater.kafka;
 
+import java.util.List;
 import dev.tidewater.core.log.FenceMemory;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -203,6 +204,18 @@ public record KafkaConfig(
     boolean isStatedToKeepMarkers() {
         return (Boolean) ConfigDef.parseType(
                 BROKER_KEEPS_MARKERS, properties.getOrDefault(BROKER_KEEPS_MARKERS, "false"), ConfigDef.Type.BOOLEAN);
+    }
+
+    /// @throws IllegalArgumentException if one could not be obeyed
+    void checkOwnProperties() {
+        var _ = List.of(lingerNs(), fetchIntervalNs(), fetchBufferBytes(), produceConnections(), renewalNs(), statedMemory());
+        if (number(REPLICAS, 1, 1) > ReplicaCount.USUAL) {
+            throw new IllegalArgumentException("topics get at most " + ReplicaCount.USUAL + " replicas");
+        }
+        String route = "\\s*[^\\s,=]+:\\d{1,5}=[^\\s,=]+:\\d{1,5}\\s*";
+        if (!properties.getOrDefault(ROUTES, "").matches("(" + route + "(,|$))*+")) {
+            throw new IllegalArgumentException("expected HOST:PORT=HOST:PORT, separated by commas");
+        }
     }
 
     private int number(String name, int usual, int least) {

@@ -57,7 +57,10 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
     }
 
     Config config() {
-        return ConfigFile.read(configFile).config(name).with(overrides);
+        ConfigFile file = ConfigFile.read(configFile);
+        file.checkSectionOf(name, setting -> RoleSettings.check(role, setting));
+        overrides.keySet().forEach(setting -> RoleSettings.check(role, setting));
+        return file.config(name).with(overrides);
     }
 
     Path data(Config config) {

@@ -1,5 +1,6 @@
 package dev.tidewater.node;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,6 +32,26 @@ class LaunchTest {
                 return e.getMessage();
             }
         }
+    }
+
+    @Test
+    void aNodeDoesNotStartWithALineThatWouldDoNothing(@TempDir Path dir) throws Exception {
+        Path file = Files.writeString(dir.resolve("tidewater.conf"), """
+                worker-memory = 300m
+                [Worker_0]
+                threads = 1
+                [worker-1]
+                standbys = 0
+                """);
+
+        assertThatThrownBy(new Launch(Role.WORKER, "worker-0", file, Map.of())::config)
+                .hasMessageContaining("line 2: [Worker_0] does not apply to the node worker-0");
+        assertThatThrownBy(new Launch(Role.WORKER, "worker-1", file, Map.of())::config)
+                .hasMessageContaining("line 5: 'standbys' is a setting of coordinators");
+        assertThatThrownBy(new Launch(Role.COORDINATOR, "first", file, Map.of("threads", "2"))::config)
+                .hasMessageContaining("'threads' is a setting of workers");
+        assertThat(new Launch(Role.COORDINATOR, "first", file, Map.of()).config().under(""))
+                .isEqualTo(Map.of("worker-memory", "300m"));
     }
 
     @Test

@@ -115,7 +115,7 @@ final class ExactInput extends SimpleModule {
 
     private static boolean says(String text, @Nullable Object value, DateTexts dates) {
         return switch (value) {
-            case Byte small -> small >= 0 || text.contains("-");
+            case Byte small -> small >= 0 || text.trim().startsWith("-");
             case BigDecimal _, BigInteger _ -> true;
             case Number real -> !Double.isInfinite(real.doubleValue()) || text.contains("I");
             case Date _, Calendar _ -> text.isBlank() || dates.fit(text.trim());
@@ -219,7 +219,7 @@ final class ExactInput extends SimpleModule {
     }
 
     /// Reads an array of primitives one by one, so that each is checked.
-    private static final class Elements extends DelegatingDeserializer {
+    static final class Elements extends DelegatingDeserializer {
         Elements(JsonDeserializer<?> standard) {
             super(standard);
         }

@@ -1,5 +1,6 @@
 package dev.tidewater.api.json;
 
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -112,15 +113,26 @@ public final class JsonCodec<T> implements Codec<T> {
     public T decode(byte[] bytes, int offset, int length) {
         T value;
         try {
-
-            value = reader.readValue(bytes, offset, length);
+            value = reader.readValue(bytes, offset, lengthOfText(bytes, offset, length));
         } catch (IOException e) {
-
             throw Unreadable.because("not the expected JSON: " + JsonReasons.of(e), e, bytes, offset, length);
         }
         if (value == null) {
             throw new IllegalArgumentException("the JSON value is null");
         }
         return value;
+    }
+
+    /// Leaves out the NUL that ends a C string, and those that fill up its buffer. UTF-16 and UTF-32 have others too.
+    private int lengthOfText(byte[] bytes, int offset, int length) {
+        if (variant.rules < Rules.FIFTH || length < 2 || bytes[offset + length - 1] != 0) {
+            return length;
+        }
+        int end = length;
+        while (end > 0 && bytes[offset + end - 1] == 0) {
+            end--;
+        }
+        boolean isUtf8 = IntStream.range(offset, offset + Math.min(end, 2)).noneMatch(at -> bytes[at] == 0 || bytes[at] == (byte) 0xff);
+        return isUtf8 ? end : length;
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.api.json;
 
+import dev.tidewater.api.graph.Rules;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -22,30 +23,29 @@ import java.io.IOException;
 import java.util.Locale;
 import java.util.function.Function;
 
-/// Jackson's settings under each of the [dev.tidewater.api.graph.Rules].
+/// Jackson's settings under each of the [Rules].
 final class Mappers {
     /// Reads what Tidewater 0.1.0 stored, and is used for nothing else.
     static final ObjectMapper FIRST = common(new JsonMapper()).build();
 
     /// That of the rules before the fourth. Jobs replay their input with this, so what it does must never change.
     static final ObjectMapper SECOND = strict(JsonMapper::new)
-            .addModule(new Times(false))
+            .addModule(new Times(Rules.FOURTH - 1))
             .addModule(new ExactInput(false))
             .build();
 
-    static final ObjectMapper FOURTH = fourth(JsonMapper::new);
+    static final ObjectMapper FOURTH = exact(Rules.FOURTH, JsonMapper::new).build();
 
-    static final ObjectMapper FIFTH = fourth(DocumentMapper::new);
+    static final ObjectMapper FIFTH = exact(Rules.FIFTH, DocumentMapper::new).addModule(WholeNumbers.module()).build();
 
     private Mappers() {}
 
-    private static ObjectMapper fourth(Function<JsonFactory, JsonMapper> kind) {
+    private static JsonMapper.Builder exact(int rules, Function<JsonFactory, JsonMapper> kind) {
         return strict(kind)
-                .addModule(new Times(true))
+                .addModule(new Times(rules))
                 .addModule(new ExactInput(true))
                 .addModule(WholeMaps.module())
-                .addModule(WholeTimestamps.module())
-                .build();
+                .addModule(WholeTimestamps.module());
     }
 
     private static JsonMapper.Builder strict(Function<JsonFactory, JsonMapper> kind) {

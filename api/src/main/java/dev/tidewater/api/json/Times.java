@@ -1,5 +1,6 @@
 package dev.tidewater.api.json;
 
+import dev.tidewater.api.graph.Rules;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
@@ -46,11 +47,11 @@ final class Times extends SimpleModule {
     /// An offset of whole hours, as PostgreSQL writes it.
     private static final Pattern HOURS_OFFSET = Pattern.compile("(:[\\d.]+[+-]\\d\\d)$");
 
-    private final boolean refusesGaps;
+    private final int rules;
 
-    /// @param refusesGaps false for the second and third rules, which move a time that its zone skips
-    Times(boolean refusesGaps) {
-        this.refusesGaps = refusesGaps;
+    /// Before the fourth rules, a time that its zone skips is moved. Before the fifth, few of the [IsoForms] are read.
+    Times(int rules) {
+        this.rules = rules;
         for (IsoTimes.Kind kind : IsoTimes.KINDS) {
             add(kind.type(), kind);
         }
@@ -161,7 +162,7 @@ final class Times extends SimpleModule {
             try {
                 return kind.parse().apply(text);
             } catch (DateTimeException _) {
-                return kind.parse().apply(inFull(text));
+                return kind.parse().apply(inFull(rules >= Rules.FIFTH ? IsoForms.extended(kind.type(), text) : text));
             }
         }
 
@@ -171,7 +172,7 @@ final class Times extends SimpleModule {
                     return parseIso(text);
                 }
                 Object time = pattern.parse(text, kind.from());
-                if (refusesGaps && (time instanceof Instant || time instanceof ZonedDateTime)) {
+                if (rules >= Rules.FOURTH && (time instanceof Instant || time instanceof ZonedDateTime)) {
                     checkExists(pattern.parse(text));
                 }
                 return time;

@@ -1,5 +1,7 @@
 package dev.tidewater.node.config;
 
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -35,11 +37,11 @@ public final class ConfigFile {
             try {
                 if (line.startsWith("[") && line.endsWith("]")) {
                     section = open(Values.name(Quoting.trim(line.substring(1, line.length() - 1))), at);
-                } else if (!line.isEmpty() && !line.startsWith("#")) {
+                } else if (!line.isEmpty() && !line.startsWith("#") && !line.startsWith(";")) {
                     add(section, line, at);
                 }
             } catch (IllegalArgumentException e) {
-                throw new UserError("%s, line %d: %s".formatted(path, at + 1, e.getMessage()), e);
+                throw new UserError(about(at, e.getMessage()), e);
             }
         }
     }
@@ -102,6 +104,33 @@ public final class ConfigFile {
             }
         }
         return new Config(path, values);
+    }
+
+    /// Refuses the lines that seem to be meant for a node, but would do nothing there.
+    ///
+    /// @param check throws an [IllegalArgumentException] for a setting that the node does not read
+    public void checkSectionOf(String node, Consumer<String> check) {
+        sections.forEach((name, section) -> {
+            if (name.equals(node)) {
+                section.entries.forEach((setting, entry) -> {
+                    try {
+                        check.accept(setting);
+                    } catch (IllegalArgumentException e) {
+                        throw new UserError(about(entry.line, e.getMessage() + "; move it above the first section"), e);
+                    }
+                });
+            } else if (!sections.containsKey(node) && lettersOf(name).equalsIgnoreCase(lettersOf(node))) {
+                throw new UserError(about(section.heading, "[%s] does not apply to the node %s; spell both alike".formatted(name, node)));
+            }
+        });
+    }
+
+    private static String lettersOf(String node) {
+        return node.replaceAll("(?<!\\d)[._-]", "");
+    }
+
+    private String about(int line, @Nullable String fault) {
+        return "%s, line %d: %s".formatted(path, line + 1, fault);
     }
 
     public ConfigFile withSection(String node) {

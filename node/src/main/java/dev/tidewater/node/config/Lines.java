@@ -1,5 +1,7 @@
 package dev.tidewater.node.config;
 
+import java.util.regex.Pattern;
+import java.util.Locale;
 import static dev.tidewater.node.config.Setting.BROKER_PREFIX;
 import static dev.tidewater.node.config.Setting.KAFKA_PREFIX;
 import static dev.tidewater.node.config.Setting.PARAM_PREFIX;
@@ -13,6 +15,8 @@ import java.util.stream.Stream;
 
 /// Checks one `name = value` of a configuration.
 final class Lines {
+    private static final Pattern FOR_A_SHELL = Pattern.compile("^[~$]|\\$\\{");
+
     private Lines() {}
 
     /// Throws an [IllegalArgumentException] that says how to put it right, unless this is a valid line.
@@ -33,11 +37,18 @@ final class Lines {
         try {
             if (setting != null) {
                 setting.parse(value);
+                checkPath(setting, value);
             } else if (name.startsWith(KAFKA_PREFIX)) {
                 checkKafka(name.substring(KAFKA_PREFIX.length()), value);
             }
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(name + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static void checkPath(Setting<?> setting, String value) {
+        if (Setting.PATHS.contains(setting) && FOR_A_SHELL.matcher(value).find()) {
+            throw new IllegalArgumentException("only a shell expands ~ and $NAME; write the path in full");
         }
     }
 
@@ -66,7 +77,7 @@ final class Lines {
     private static String nearest(String name, Set<String> names) {
         return names.stream()
                 .max(Comparator.comparingDouble(known -> IntStream.range(1, known.length())
-                                .filter(at -> name.contains(known.substring(at - 1, at + 1)))
+                                .filter(at -> name.toLowerCase(Locale.ROOT).contains(known.substring(at - 1, at + 1)))
                                 .count()
                         / (double) (known.length() + name.length())))
                 .orElseThrow();

@@ -9,7 +9,8 @@ final class Quoting {
     private static final Pattern PADDING = Pattern.compile("^[\\s\\h\\uFEFF]+|[\\s\\h]+$");
 
     private static final Pattern QUOTED = Pattern.compile("([\"'])(.*)\\1");
-    private static final Pattern COMMENT = Pattern.compile("(^|\\h)#");
+    /// A `;` with nothing after it ends a JAAS login.
+    private static final Pattern COMMENT = Pattern.compile("(?:^|\\h)(#|;(?=.)|//(?=\\h))");
 
     private Quoting() {}
 
@@ -17,15 +18,16 @@ final class Quoting {
         return PADDING.matcher(text).replaceAll("");
     }
 
-    /// A `#` may start a comment or be part of a password or a path, and either guess could be silently wrong.
+    /// A `#`, `;` or `//` may start a comment or be part of a password or a path, and either guess could be silently wrong.
     static String read(String written) {
         Matcher quoted = QUOTED.matcher(written);
         if (quoted.matches()) {
             return quoted.group(2);
         }
-        if (COMMENT.matcher(written).find()) {
+        Matcher comment = COMMENT.matcher(written);
+        if (comment.find()) {
             throw new IllegalArgumentException(
-                    "put the comment on a line of its own; if the '#' belongs to the value, put the whole value in quotes");
+                    "put the comment on a line of its own; if the '%s' belongs to the value, put the whole value in quotes".formatted(comment.group(1)));
         }
         return written;
     }

@@ -68,7 +68,7 @@ public final class Values {
 
     public static boolean flag(String text) {
         return Boolean.parseBoolean(
-                match(Pattern.compile("true|false"), text, "true or false").group());
+                match(Pattern.compile("(?i)true|false"), text, "true or false").group());
     }
 
     public static BinSet bins(String text) {
@@ -134,7 +134,7 @@ public final class Values {
     public static <E extends Enum<E>> Function<String, E> oneOf(Class<E> type) {
         List<E> all = List.of(type.getEnumConstants());
         return text -> all.stream()
-                .filter(each -> word(each).equals(text))
+                .filter(each -> word(each).equalsIgnoreCase(text))
                 .findFirst()
                 .orElseThrow(() -> expected(
                         String.join(" or ", all.stream().map(Values::word).toList()), text));

@@ -1,5 +1,6 @@
 package dev.tidewater.node.config;
 
+import dev.tidewater.kafka.Durability;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -62,6 +63,17 @@ class ConfigFileTest {
             coordinators = host | HOST:PORT
             job = Fleet         | fleet, or the job's .jar
             store = /data # ssd | a line of its own
+            store = /data ; ssd | if the ';' belongs
+            rack = a // east    | if the '//' belongs
+            store = ~/state     | write the path in full
+            data = /d/${NODE}   | write the path in full
+            job = $HOME/job.jar | write the path in full
+            JOB = fleet         | the nearest is 'job'
+            kafka.bootstrap.servers = a:1 | 'kafka = HOST:PORT
+            kafka.tidewater.replicas = 4 | at most 3 replicas
+            kafka.tidewater.linger.us = 1ms | need a number
+            kafka.tidewater.routes = a:1 -> b:2 | HOST:PORT=HOST:PORT
+            kafka.sasl.login.class = no.Such | $TIDEWATER_PLUGINS
             listen = host:7001  | with no port
             sasl.mechanism = X  | as 'kafka.sasl.mechanism'
             kafka.security.protocol = SASL-SSL | SASL_SSL
@@ -120,12 +132,21 @@ class ConfigFileTest {
             strings = {
                 "\uFEFFjob = fleet\r\n[a]\r\nlanes = 8\r\n",
                 "job\u00a0=\u00a0fleet\u00a0\n[ a ]\n\tlanes=8",
+                "; as in other INI files\njob = fleet\n[a]\nlanes = 8",
                 "job = \"fleet\"\n[a]\nlanes = '8'"
             })
     void aFileMeansTheSameHoweverItWasTypedOrSaved(String text) throws IOException {
         ConfigFile file = ConfigFile.read(Files.writeString(dir.resolve("t.conf"), text));
 
         assertThat(file.config("a").under("")).isEqualTo(Map.of("job", "fleet", "lanes", "8"));
+    }
+
+    @Test
+    void wordsMayBeInCapitals() {
+        Config config = file("trusted-network = TRUE", "durability = Replicated").config(ConfigFile.ALL);
+
+        assertThat(config.get(Setting.TRUSTED_NETWORK)).isTrue();
+        assertThat(config.get(Setting.DURABILITY)).isEqualTo(Durability.REPLICATED);
     }
 
     @Test
@@ -136,7 +157,7 @@ class ConfigFileTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"a #b", "#a", "\"a\"", "'a'", "a\u00a0", "a=b", ""})
+    @ValueSource(strings = {"a #b", "a ; b", "a ;", "a // b", "#a", "\"a\"", "'a'", "a\u00a0", "a=b", ""})
     void aWrittenValueIsReadBackAsItWas(String value) {
         assertThat(file().with("a", "param.x", value).config("a").under("param."))
                 .isEqualTo(Map.of("x", value));

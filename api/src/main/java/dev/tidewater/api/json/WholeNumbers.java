@@ -1,0 +1,78 @@
+package dev.tidewater.api.json;
+
+import com.fasterxml.jackson.databind.type.ReferenceType;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.DeserializationConfig;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.Module;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
+import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.type.ArrayType;
+import com.fasterxml.jackson.databind.util.TokenBuffer;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/// Reads `1450.0` and `1.45e3` as `1450`, where an integer is wanted. Jackson's own setting would cut `1.5` short too.
+final class WholeNumbers extends DelegatingDeserializer {
+    private static final Set<Class<?>> INTEGERS = Set.of(
+            byte.class, short.class, int.class, long.class, Byte.class, Short.class, Integer.class, Long.class,
+            BigInteger.class);
+
+    private WholeNumbers(JsonDeserializer<?> standard) {
+        super(standard);
+    }
+
+    static Module module() {
+        return new SimpleModule("whole numbers").setDeserializerModifier(new BeanDeserializerModifier() {
+            @Override
+            public JsonDeserializer<?> modifyDeserializer(
+                    DeserializationConfig config, BeanDescription type, JsonDeserializer<?> standard) {
+                return INTEGERS.contains(type.getBeanClass()) ? new WholeNumbers(standard) : standard;
+            }
+
+            @Override
+            public JsonDeserializer<?> modifyReferenceDeserializer(
+                    DeserializationConfig config, ReferenceType type, BeanDescription description, JsonDeserializer<?> standard) {
+                return type.hasRawClass(OptionalInt.class) || type.hasRawClass(OptionalLong.class) ? new WholeNumbers(standard) : standard;
+            }
+
+            @Override
+            public JsonDeserializer<?> modifyArrayDeserializer(
+                    DeserializationConfig config, ArrayType type, BeanDescription description, JsonDeserializer<?> standard) {
+                Class<?> element = type.getContentType().getRawClass();
+                return element.isPrimitive() && INTEGERS.contains(element) ? new ExactInput.Elements(standard) : standard;
+            }
+        });
+    }
+
+    @Override
+    protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> standard) {
+        return new WholeNumbers(standard);
+    }
+
+    @Override
+    public Object deserialize(JsonParser json, DeserializationContext context) throws IOException {
+        if (!json.hasToken(JsonToken.VALUE_NUMBER_FLOAT) || json.isNaN() || !isWhole(json.getDecimalValue())) {
+            return super.deserialize(json, context);
+        }
+        try (TokenBuffer integer = context.bufferForInputBuffering(json)) {
+            integer.writeNumber(json.getDecimalValue().toBigInteger());
+            return super.deserialize(integer.asParserOnFirstToken(), context);
+        }
+    }
+
+    /// An exponent must not make a number longer than one that could be written out.
+    private static boolean isWhole(BigDecimal number) {
+        return Math.abs((long) number.scale()) <= StreamReadConstraints.DEFAULT_MAX_NUM_LEN
+                && number.stripTrailingZeros().scale() <= 0;
+    }
+}
