@@ -46,6 +46,9 @@ class JsonOfDevicesTest {
         assertThat(readNewly(Message.class, around.formatted(fields)))
                 .isEqualTo(new Ping((1L << 53) + 1, 0, (short) 3, (byte) -1, BigInteger.TEN.pow(30), OptionalLong.of(7), List.of(1L, 2L)));
         assertThat(readNewly(int[].class, "[1,2.0,3e0]")).containsExactly(1, 2, 3);
+        assertThat(readNewly(long[].class, "[9007199254740993.0,1]")).containsExactly((1L << 53) + 1, 1);
+        assertThat(readNewly(short[].class, "[1,2.0]")).containsExactly(1, 2);
+        assertThat(readNewly(byte[].class, "[1,2.0]")).containsExactly(1, 2);
     }
 
     @ParameterizedTest
@@ -63,6 +66,7 @@ class JsonOfDevicesTest {
         refused(byte.class, "2000e-1");
         refused(byte[].class, "[200.0]");
         refused(int[].class, "[null]");
+        refused(int[].class, "[3e9]");
     }
 
     @ParameterizedTest

@@ -1,5 +1,6 @@
 package dev.tidewater.kafka;
 
+import org.apache.kafka.common.errors.SaslAuthenticationException;
 import java.util.Objects;
 import java.util.stream.Stream;
 import javax.security.auth.login.LoginException;
@@ -16,7 +17,7 @@ public final class Causes {
     /// The messages of a failure and of its causes on one line, without repeats.
     public static String of(Throwable failure) {
         return chain(failure)
-                .map(each -> Objects.requireNonNullElseGet(each.getMessage(), each::toString))
+                .map(each -> (each instanceof SaslAuthenticationException ? "the login was refused: " : "") + Objects.requireNonNullElseGet(each.getMessage(), each::toString))
                 .reduce((outer, inner) -> outer.contains(inner) ? outer : outer + ": " + inner)
                 .orElseThrow();
     }

@@ -1,5 +1,6 @@
 package dev.tidewater.api.json;
 
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.type.ReferenceType;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -49,7 +50,10 @@ final class WholeNumbers extends DelegatingDeserializer {
             public JsonDeserializer<?> modifyArrayDeserializer(
                     DeserializationConfig config, ArrayType type, BeanDescription description, JsonDeserializer<?> standard) {
                 Class<?> element = type.getContentType().getRawClass();
-                return element.isPrimitive() && INTEGERS.contains(element) ? new ExactInput.Elements(standard) : standard;
+                if (element == long.class || element == int.class) {
+                    return new InArray(standard);
+                }
+                return element == short.class ? new ExactInput.Elements(standard) : standard;
             }
         });
     }
@@ -61,8 +65,8 @@ final class WholeNumbers extends DelegatingDeserializer {
 
     @Override
     public Object deserialize(JsonParser json, DeserializationContext context) throws IOException {
-        if (!json.hasToken(JsonToken.VALUE_NUMBER_FLOAT) || json.isNaN() || !isWhole(json.getDecimalValue())) {
-            return super.deserialize(json, context);
+        if (!isAtWholeFloat(json)) {
+            return _delegatee.deserialize(json, context);
         }
         try (TokenBuffer integer = context.bufferForInputBuffering(json)) {
             integer.writeNumber(json.getDecimalValue().toBigInteger());
@@ -71,8 +75,58 @@ final class WholeNumbers extends DelegatingDeserializer {
     }
 
     /// An exponent must not make a number longer than one that could be written out.
-    private static boolean isWhole(BigDecimal number) {
+    private static boolean isAtWholeFloat(JsonParser json) throws IOException {
+        if (!json.hasToken(JsonToken.VALUE_NUMBER_FLOAT) || json.isNaN()) {
+            return false;
+        }
+        BigDecimal number = json.getDecimalValue();
         return Math.abs((long) number.scale()) <= StreamReadConstraints.DEFAULT_MAX_NUM_LEN
                 && number.stripTrailingZeros().scale() <= 0;
+    }
+
+    /// Lets Jackson fill a `long[]` or an `int[]` itself, in less than half the time that reading each element takes.
+    private static final class InArray extends DelegatingDeserializer {
+        InArray(JsonDeserializer<?> standard) {
+            super(standard);
+        }
+
+        @Override
+        protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> standard) {
+            return new InArray(standard);
+        }
+
+        @Override
+        public Object deserialize(JsonParser json, DeserializationContext context) throws IOException {
+            try {
+                return super.deserialize(new AsIntegers(json), context);
+            } catch (ArithmeticException _) {
+                return context.reportInputMismatch(this, "%s is no %s", json.getText(), handledType().getComponentType());
+            }
+        }
+    }
+
+    private static final class AsIntegers extends JsonParserDelegate {
+        private boolean isWhole;
+
+        AsIntegers(JsonParser json) {
+            super(json);
+        }
+
+        @Override
+        public JsonToken nextToken() throws IOException {
+            JsonToken token = super.nextToken();
+            isWhole = isAtWholeFloat(delegate);
+            return isWhole ? JsonToken.VALUE_NUMBER_INT : token;
+        }
+
+        @Override
+        public long getLongValue() throws IOException {
+            return isWhole ? getDecimalValue().longValueExact() : super.getLongValue();
+        }
+
+        @Override
+        public int getIntValue() throws IOException {
+            return isWhole ? getDecimalValue().intValueExact() : super.getIntValue();
+        }
     }
 }
