@@ -16,6 +16,9 @@ row. *Correctness* marks a choice that was made for right results and not for sp
 | [Who decides on a bin's owner](ledger.md) | A ledger for each lane, which everyone reads by the same rules | Correctness |
 | [Exactly-once output](fenced-writer.md) | A fenced writer on our own Kafka client, with no transactions | A relay's p99 was 45 ms against 173, and a record's CPU time 385 ns against 2,610. |
 | [Whom to ask before believing a partition's end](proving-an-end.md) | Every replica, of which one may be silent if it is out of sync | Correctness |
+| [Passing trouble with Kafka](passing-trouble.md) | A call is given up, and its connection keeps its place | At two new connections a second, output is level after 60 s. It had not come back in 181 s. |
+| [Services that are not quite Kafka](managed-services.md) | What is not offered is refused at once | Without markers, `create` takes 4 s. It had failed after 72 s. |
+| [Settings and JSON as people write them](as-people-write.md) | A form with one meaning is read, and a line that would do nothing is refused | Correctness |
 | [What a hole in a log means](holes.md) | A loss, except in a bridged topic | Correctness |
 | [What no code can prevent](fault-model.md) | Six stated assumptions, with tests of what is still detected | Nothing: an assumption is no fix. |
 | [How records reach a later stage](tcp-exchange.md) | Kafka lanes, since TCP's traffic grows with the square of the workers | A loss on four workers: an alert takes 1.7 to 2.0 times as long as a score, and with TCP 1.3 to 1.4. |
