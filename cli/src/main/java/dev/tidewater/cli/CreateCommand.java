@@ -1,8 +1,8 @@
 package dev.tidewater.cli;
 
-import dev.tidewater.node.config.JavaOptions;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.ConfigFile;
+import dev.tidewater.node.config.JavaOptions;
 import dev.tidewater.node.job.JobCreation;
 import dev.tidewater.node.job.JobRecord;
 import dev.tidewater.node.job.JobRestore;

@@ -1,6 +1,5 @@
 package dev.tidewater.kafka;
 
-import org.apache.kafka.common.errors.SaslAuthenticationException;
 import java.util.Objects;
 import java.util.stream.Stream;
 import javax.security.auth.login.LoginException;
@@ -9,6 +8,7 @@ import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.BootstrapResolutionException;
 import org.apache.kafka.common.errors.InconsistentClusterIdException;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.SaslAuthenticationException;
 
 /// Looks through a failure of Kafka's clients, which wrap what went wrong in what they were doing.
 public final class Causes {
@@ -17,7 +17,8 @@ public final class Causes {
     /// The messages of a failure and of its causes on one line, without repeats.
     public static String of(Throwable failure) {
         return chain(failure)
-                .map(each -> (each instanceof SaslAuthenticationException ? "the login was refused: " : "") + Objects.requireNonNullElseGet(each.getMessage(), each::toString))
+                .map(each -> (each instanceof SaslAuthenticationException ? "the login was refused: " : "")
+                        + Objects.requireNonNullElseGet(each.getMessage(), each::toString))
                 .reduce((outer, inner) -> outer.contains(inner) ? outer : outer + ": " + inner)
                 .orElseThrow();
     }

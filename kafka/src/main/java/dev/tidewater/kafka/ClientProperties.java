@@ -40,7 +40,8 @@ public final class ClientProperties {
         if (name.equals(KafkaConfig.COMPRESSION) && !value.matches("none|gzip|snappy|lz4|zstd")) {
             throw new IllegalArgumentException("expected none, gzip, snappy, lz4 or zstd");
         }
-        if (name.equals(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG) || name.equals(AdminClientConfig.BOOTSTRAP_CONTROLLERS_CONFIG)) {
+        if (name.equals(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG)
+                || name.equals(AdminClientConfig.BOOTSTRAP_CONTROLLERS_CONFIG)) {
             throw new IllegalArgumentException("leave this out, and give the brokers as 'kafka = HOST:PORT,HOST:PORT'");
         }
         if (KafkaConfig.OWN_PROPERTIES.contains(name)) {
@@ -60,7 +61,9 @@ public final class ClientProperties {
                 known.validator.ensureValid(name, parsed);
             }
         } catch (ConfigException e) {
-            String advice = known.type == ConfigDef.Type.CLASS ? " Put a plug-in's jar in a folder, and name that in $TIDEWATER_PLUGINS." : "";
+            String advice = known.type == ConfigDef.Type.CLASS
+                    ? " Put a plug-in's jar in a folder, and name that in $TIDEWATER_PLUGINS."
+                    : "";
             throw new IllegalArgumentException(e.getMessage() + advice, e);
         }
     }

@@ -1,12 +1,12 @@
 package dev.tidewater.kafka;
 
-import java.util.List;
 import dev.tidewater.core.log.FenceMemory;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -208,7 +208,8 @@ public record KafkaConfig(
 
     /// @throws IllegalArgumentException if one could not be obeyed
     void checkOwnProperties() {
-        var _ = List.of(lingerNs(), fetchIntervalNs(), fetchBufferBytes(), produceConnections(), renewalNs(), statedMemory());
+        var _ = List.of(
+                lingerNs(), fetchIntervalNs(), fetchBufferBytes(), produceConnections(), renewalNs(), statedMemory());
         if (number(REPLICAS, 1, 1) > ReplicaCount.USUAL) {
             throw new IllegalArgumentException("topics get at most " + ReplicaCount.USUAL + " replicas");
         }

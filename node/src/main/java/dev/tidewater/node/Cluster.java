@@ -1,11 +1,11 @@
 package dev.tidewater.node;
 
-import dev.tidewater.node.config.JavaOptions;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.ConfigFile;
+import dev.tidewater.node.config.JavaOptions;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.Token;
 import dev.tidewater.node.config.UserError;

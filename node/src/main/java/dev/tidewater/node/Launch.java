@@ -1,9 +1,9 @@
 package dev.tidewater.node;
 
-import dev.tidewater.node.config.JavaOptions;
 import dev.tidewater.broker.LocalBroker;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.ConfigFile;
+import dev.tidewater.node.config.JavaOptions;
 import dev.tidewater.node.config.PlainTraffic;
 import dev.tidewater.node.config.Secrets;
 import dev.tidewater.node.config.Setting;

@@ -8,9 +8,29 @@ import java.util.Map;
 final class RoleSettings {
     private static final Map<Role, List<Setting<?>>> OWN = Map.of(
             Role.WORKER,
-            List.of(Setting.THREADS, Setting.RACK, Setting.MACHINE, Setting.WORKER_MEMORY, Setting.CHECKPOINT_INTERVAL, Setting.LEAVE_TIMEOUT, Setting.HEALTH_PORT),
+            List.of(
+                    Setting.THREADS,
+                    Setting.RACK,
+                    Setting.MACHINE,
+                    Setting.WORKER_MEMORY,
+                    Setting.CHECKPOINT_INTERVAL,
+                    Setting.LEAVE_TIMEOUT,
+                    Setting.HEALTH_PORT),
             Role.COORDINATOR,
-            List.of(Setting.API_PORT, Setting.LINK_PORT, Setting.SHARED_API_PORT, Setting.COORDINATOR_MEMORY, Setting.EXPECTED_WORKERS, Setting.STANDBYS, Setting.STUCK_INPUTS, Setting.WORKER_TIMEOUT, Setting.WORKER_COPY_RATE, Setting.CLUSTER_COPY_RATE, Setting.INPUT_RETENTION, Setting.SINK_RETENTION, Setting.CLEANUP_INTERVAL),
+            List.of(
+                    Setting.API_PORT,
+                    Setting.LINK_PORT,
+                    Setting.SHARED_API_PORT,
+                    Setting.COORDINATOR_MEMORY,
+                    Setting.EXPECTED_WORKERS,
+                    Setting.STANDBYS,
+                    Setting.STUCK_INPUTS,
+                    Setting.WORKER_TIMEOUT,
+                    Setting.WORKER_COPY_RATE,
+                    Setting.CLUSTER_COPY_RATE,
+                    Setting.INPUT_RETENTION,
+                    Setting.SINK_RETENTION,
+                    Setting.CLEANUP_INTERVAL),
             Role.BROKER,
             List.of(Setting.BROKER_ID, Setting.BROKER_CORES));
 
@@ -19,10 +39,12 @@ final class RoleSettings {
     /// @throws IllegalArgumentException if the setting is for another kind of node
     static void check(Role role, String name) {
         OWN.forEach((owner, settings) -> {
-            boolean isOwned = settings.stream().anyMatch(setting -> setting.name().equals(name))
-                    || (owner == Role.BROKER && name.startsWith(Setting.BROKER_PREFIX));
+            boolean isOwned =
+                    settings.stream().anyMatch(setting -> setting.name().equals(name))
+                            || (owner == Role.BROKER && name.startsWith(Setting.BROKER_PREFIX));
             if (isOwned && owner != role) {
-                throw new IllegalArgumentException("'%s' is a setting of %ss, and not of a %s".formatted(name, owner, role));
+                throw new IllegalArgumentException(
+                        "'%s' is a setting of %ss, and not of a %s".formatted(name, owner, role));
             }
         });
     }

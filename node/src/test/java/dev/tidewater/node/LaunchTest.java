@@ -1,8 +1,8 @@
 package dev.tidewater.node;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,7 +50,9 @@ class LaunchTest {
                 .hasMessageContaining("line 5: 'standbys' is a setting of coordinators");
         assertThatThrownBy(new Launch(Role.COORDINATOR, "first", file, Map.of("threads", "2"))::config)
                 .hasMessageContaining("'threads' is a setting of workers");
-        assertThat(new Launch(Role.COORDINATOR, "first", file, Map.of()).config().under(""))
+        assertThat(new Launch(Role.COORDINATOR, "first", file, Map.of())
+                        .config()
+                        .under(""))
                 .isEqualTo(Map.of("worker-memory", "300m"));
     }
 

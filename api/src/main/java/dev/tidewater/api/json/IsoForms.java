@@ -18,9 +18,10 @@ import java.util.regex.Pattern;
 final class IsoForms {
     private static final String DATE = "(?<year>\\d{4})(?<dash>-?)"
             + "(?:(?<month>\\d\\d)\\k<dash>(?<day>\\d\\d)|W(?<week>\\d\\d)\\k<dash>(?<weekday>\\d)|(?<ordinal>\\d{3}))";
-    private static final String TIME = "(?<hour>\\d\\d)(?:(?<colon>:?)(?<minute>\\d\\d)(?:\\k<colon>(?<second>\\d\\d))?)?"
-            + "(?:[.,](?<fraction>\\d{1,9})0*+)?"
-            + "(?: ?(?<offset>Z|[+\\u2212-]\\d\\d(?::?\\d\\d)?)(?<zone>\\[.*])?)?";
+    private static final String TIME =
+            "(?<hour>\\d\\d)(?:(?<colon>:?)(?<minute>\\d\\d)(?:\\k<colon>(?<second>\\d\\d))?)?"
+                    + "(?:[.,](?<fraction>\\d{1,9})0*+)?"
+                    + "(?: ?(?<offset>Z|[+\\u2212-]\\d\\d(?::?\\d\\d)?)(?<zone>\\[.*])?)?";
 
     private static final Pattern WITH_DATE = Pattern.compile("(?i)" + DATE + "(?:[T ]" + TIME + ")?");
     private static final Pattern TIME_ALONE = Pattern.compile("(?i)T?" + TIME);
@@ -46,13 +47,15 @@ final class IsoForms {
             String inWeeks = year + "-W" + parts.group("week") + "-" + parts.group("weekday");
             return LocalDate.parse(inWeeks, DateTimeFormatter.ISO_WEEK_DATE).toString();
         } else if (parts.group("ordinal") != null) {
-            return LocalDate.parse(year + "-" + parts.group("ordinal"), DateTimeFormatter.ISO_ORDINAL_DATE).toString();
+            return LocalDate.parse(year + "-" + parts.group("ordinal"), DateTimeFormatter.ISO_ORDINAL_DATE)
+                    .toString();
         }
         return year + "-" + parts.group("month") + "-" + parts.group("day");
     }
 
     private static String time(Matcher parts) {
-        return parts.group("hour") + ":" + minutesAndSeconds(parts) + offset(parts) + requireNonNullElse(parts.group("zone"), "");
+        return parts.group("hour") + ":" + minutesAndSeconds(parts) + offset(parts)
+                + requireNonNullElse(parts.group("zone"), "");
     }
 
     /// A fraction is of the last unit that is given.
@@ -62,14 +65,16 @@ final class IsoForms {
         if (parts.group("second") != null || fraction.isEmpty()) {
             return requireNonNullElse(minute, "00") + ":" + requireNonNullElse(parts.group("second"), "00") + fraction;
         }
-        Duration rest = Duration.ofNanos(new BigDecimal(fraction).movePointRight(9).longValueExact())
+        Duration rest = Duration.ofNanos(
+                        new BigDecimal(fraction).movePointRight(9).longValueExact())
                 .multipliedBy(minute == null ? 3600 : 60)
                 .plusMinutes(minute == null ? 0 : Integer.parseInt(minute));
         return String.format(Locale.ROOT, "%02d:%02d.%09d", rest.toMinutes(), rest.toSecondsPart(), rest.toNanosPart());
     }
 
     private static String offset(Matcher parts) {
-        String offset = requireNonNullElse(parts.group("offset"), "").replace('−', '-').replace(":", "");
+        String offset =
+                requireNonNullElse(parts.group("offset"), "").replace('−', '-').replace(":", "");
         return offset.length() < 3 ? offset : offset.substring(0, 3) + ":" + (offset + "00").substring(3, 5);
     }
 }

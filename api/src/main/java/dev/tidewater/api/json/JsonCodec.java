@@ -1,6 +1,5 @@
 package dev.tidewater.api.json;
 
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -19,6 +18,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// JSON whose bytes depend on the value alone. What only the job reads back is stored as [Fields] instead.
@@ -132,7 +132,8 @@ public final class JsonCodec<T> implements Codec<T> {
         while (end > 0 && bytes[offset + end - 1] == 0) {
             end--;
         }
-        boolean isUtf8 = IntStream.range(offset, offset + Math.min(end, 2)).noneMatch(at -> bytes[at] == 0 || bytes[at] == (byte) 0xff);
+        boolean isUtf8 = IntStream.range(offset, offset + Math.min(end, 2))
+                .noneMatch(at -> bytes[at] == 0 || bytes[at] == (byte) 0xff);
         return isUtf8 ? end : length;
     }
 }

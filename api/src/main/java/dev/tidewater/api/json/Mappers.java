@@ -1,6 +1,5 @@
 package dev.tidewater.api.json;
 
-import dev.tidewater.api.graph.Rules;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamReadConstraints;
@@ -19,6 +18,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import dev.tidewater.api.Nesting;
+import dev.tidewater.api.graph.Rules;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.function.Function;
@@ -36,7 +36,9 @@ final class Mappers {
 
     static final ObjectMapper FOURTH = exact(Rules.FOURTH, JsonMapper::new).build();
 
-    static final ObjectMapper FIFTH = exact(Rules.FIFTH, DocumentMapper::new).addModule(WholeNumbers.module()).build();
+    static final ObjectMapper FIFTH = exact(Rules.FIFTH, DocumentMapper::new)
+            .addModule(WholeNumbers.module())
+            .build();
 
     private Mappers() {}
 

@@ -1,6 +1,5 @@
 package dev.tidewater.api.json;
 
-import dev.tidewater.api.graph.Rules;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
@@ -17,6 +16,7 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.ser.ContextualSerializer;
 import com.fasterxml.jackson.databind.ser.std.StdScalarSerializer;
 import dev.tidewater.api.fields.IsoTimes;
+import dev.tidewater.api.graph.Rules;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.Instant;

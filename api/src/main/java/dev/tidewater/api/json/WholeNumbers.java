@@ -1,10 +1,9 @@
 package dev.tidewater.api.json;
 
-import com.fasterxml.jackson.core.util.JsonParserDelegate;
-import com.fasterxml.jackson.databind.type.ReferenceType;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
@@ -14,6 +13,7 @@ import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.type.ArrayType;
+import com.fasterxml.jackson.databind.type.ReferenceType;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -25,7 +25,14 @@ import java.util.Set;
 /// Reads `1450.0` and `1.45e3` as `1450`, where an integer is wanted. Jackson's own setting would cut `1.5` short too.
 final class WholeNumbers extends DelegatingDeserializer {
     private static final Set<Class<?>> INTEGERS = Set.of(
-            byte.class, short.class, int.class, long.class, Byte.class, Short.class, Integer.class, Long.class,
+            byte.class,
+            short.class,
+            int.class,
+            long.class,
+            Byte.class,
+            Short.class,
+            Integer.class,
+            Long.class,
             BigInteger.class);
 
     private WholeNumbers(JsonDeserializer<?> standard) {
@@ -42,13 +49,21 @@ final class WholeNumbers extends DelegatingDeserializer {
 
             @Override
             public JsonDeserializer<?> modifyReferenceDeserializer(
-                    DeserializationConfig config, ReferenceType type, BeanDescription description, JsonDeserializer<?> standard) {
-                return type.hasRawClass(OptionalInt.class) || type.hasRawClass(OptionalLong.class) ? new WholeNumbers(standard) : standard;
+                    DeserializationConfig config,
+                    ReferenceType type,
+                    BeanDescription description,
+                    JsonDeserializer<?> standard) {
+                return type.hasRawClass(OptionalInt.class) || type.hasRawClass(OptionalLong.class)
+                        ? new WholeNumbers(standard)
+                        : standard;
             }
 
             @Override
             public JsonDeserializer<?> modifyArrayDeserializer(
-                    DeserializationConfig config, ArrayType type, BeanDescription description, JsonDeserializer<?> standard) {
+                    DeserializationConfig config,
+                    ArrayType type,
+                    BeanDescription description,
+                    JsonDeserializer<?> standard) {
                 Class<?> element = type.getContentType().getRawClass();
                 if (element == long.class || element == int.class) {
                     return new InArray(standard);
@@ -100,7 +115,8 @@ final class WholeNumbers extends DelegatingDeserializer {
             try {
                 return super.deserialize(new AsIntegers(json), context);
             } catch (ArithmeticException _) {
-                return context.reportInputMismatch(this, "%s is no %s", json.getText(), handledType().getComponentType());
+                return context.reportInputMismatch(
+                        this, "%s is no %s", json.getText(), handledType().getComponentType());
             }
         }
     }

@@ -1,7 +1,5 @@
 package dev.tidewater.node.config;
 
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -13,6 +11,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /// The text of a configuration: `name = value` lines for every node, then a `[node-name]` section for each node that
 /// differs. It is always valid, and edits keep the comments and the order.
@@ -120,7 +120,8 @@ public final class ConfigFile {
                     }
                 });
             } else if (!sections.containsKey(node) && lettersOf(name).equalsIgnoreCase(lettersOf(node))) {
-                throw new UserError(about(section.heading, "[%s] does not apply to the node %s; spell both alike".formatted(name, node)));
+                throw new UserError(about(
+                        section.heading, "[%s] does not apply to the node %s; spell both alike".formatted(name, node)));
             }
         });
     }

@@ -1,6 +1,5 @@
 package dev.tidewater.node.config;
 
-import org.slf4j.LoggerFactory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +10,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /// The flags of [Setting#JAVA_OPTIONS].
 public final class JavaOptions {
@@ -46,7 +46,8 @@ public final class JavaOptions {
         try {
             return words(Files.readString(file));
         } catch (IOException e) {
-            LoggerFactory.getLogger(JavaOptions.class).warn("This command goes without some java-options: {}", e.toString());
+            LoggerFactory.getLogger(JavaOptions.class)
+                    .warn("This command goes without some java-options: {}", e.toString());
             return Stream.of();
         }
     }

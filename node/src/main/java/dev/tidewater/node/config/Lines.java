@@ -1,7 +1,5 @@
 package dev.tidewater.node.config;
 
-import java.util.regex.Pattern;
-import java.util.Locale;
 import static dev.tidewater.node.config.Setting.BROKER_PREFIX;
 import static dev.tidewater.node.config.Setting.KAFKA_PREFIX;
 import static dev.tidewater.node.config.Setting.PARAM_PREFIX;
@@ -9,7 +7,9 @@ import static dev.tidewater.node.config.Setting.PARAM_PREFIX;
 import dev.tidewater.kafka.ClientProperties;
 import dev.tidewater.kafka.KafkaConfig;
 import java.util.Comparator;
+import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 

@@ -18,7 +18,7 @@ final class Quoting {
         return PADDING.matcher(text).replaceAll("");
     }
 
-    /// A `#`, `;` or `//` may start a comment or be part of a password or a path, and either guess could be silently wrong.
+    /// A mark may start a comment or be part of a password or a path, and either guess could be silently wrong.
     static String read(String written) {
         Matcher quoted = QUOTED.matcher(written);
         if (quoted.matches()) {
@@ -27,7 +27,8 @@ final class Quoting {
         Matcher comment = COMMENT.matcher(written);
         if (comment.find()) {
             throw new IllegalArgumentException(
-                    "put the comment on a line of its own; if the '%s' belongs to the value, put the whole value in quotes".formatted(comment.group(1)));
+                    "put the comment on a line of its own; if the '%s' belongs to the value, put the whole value in quotes"
+                            .formatted(comment.group(1)));
         }
         return written;
     }

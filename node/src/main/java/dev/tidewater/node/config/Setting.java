@@ -127,7 +127,8 @@ public final class Setting<T> {
     public static final Setting<Integer> BROKER_CORES =
             of("broker-cores", between(1, 1024), null, "the cores that size a broker's heap and threads");
 
-    static final Set<Setting<?>> PATHS = Set.of(JOB, STORE, STORE_ROUTE, TOKEN_FILE, TLS_CA, TLS_CERTIFICATE, TLS_KEY, DATA);
+    static final Set<Setting<?>> PATHS =
+            Set.of(JOB, STORE, STORE_ROUTE, TOKEN_FILE, TLS_CA, TLS_CERTIFICATE, TLS_KEY, DATA);
 
     private static final Set<Setting<?>> FIXED =
             Set.of(JOB, LANES, BINS, EXCHANGE_LANES, EXCHANGE_BINS, DURABILITY, FENCING, STORE, KAFKA);

@@ -1,6 +1,5 @@
 package dev.tidewater.node.local;
 
-import dev.tidewater.node.config.JavaOptions;
 import static dev.tidewater.node.config.ConfigFile.ALL;
 
 import dev.tidewater.broker.LocalBroker;
@@ -13,6 +12,7 @@ import dev.tidewater.node.Role;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.ConfigFile;
+import dev.tidewater.node.config.JavaOptions;
 import dev.tidewater.node.config.PrivateFiles;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.Token;

@@ -1,10 +1,10 @@
 package dev.tidewater.node.config;
 
-import dev.tidewater.kafka.Durability;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tidewater.kafka.Durability;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -143,7 +143,8 @@ class ConfigFileTest {
 
     @Test
     void wordsMayBeInCapitals() {
-        Config config = file("trusted-network = TRUE", "durability = Replicated").config(ConfigFile.ALL);
+        Config config =
+                file("trusted-network = TRUE", "durability = Replicated").config(ConfigFile.ALL);
 
         assertThat(config.get(Setting.TRUSTED_NETWORK)).isTrue();
         assertThat(config.get(Setting.DURABILITY)).isEqualTo(Durability.REPLICATED);

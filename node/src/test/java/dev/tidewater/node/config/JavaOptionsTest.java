@@ -24,10 +24,15 @@ class JavaOptionsTest {
                 -Daws.region=later
                 """);
         String allowed = "org.apache.kafka.sasl.oauthbearer.allowed.urls";
-        assertThat(JavaOptions.forConnections(
-                        with("-Xmx9g -Duser.timezone=CET -Daws.region=earlier -D" + allowed + "=https://id/token?a=b @" + file)))
+        assertThat(JavaOptions.forConnections(with("-Xmx9g -Duser.timezone=CET -Daws.region=earlier -D" + allowed
+                        + "=https://id/token?a=b @" + file)))
                 .isEqualTo(Map.of(
-                        allowed, "https://id/token?a=b", "javax.net.ssl.trustStorePassword", "a b", "aws.region", "later"));
+                        allowed,
+                        "https://id/token?a=b",
+                        "javax.net.ssl.trustStorePassword",
+                        "a b",
+                        "aws.region",
+                        "later"));
     }
 
     private static Config with(String flags) {

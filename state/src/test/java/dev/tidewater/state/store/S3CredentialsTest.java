@@ -24,10 +24,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 class S3CredentialsTest {
     private static final String ROLE = "arn:aws:iam::000000000000:role/made-up";
-    private static final String OF_ROLE = """
-            <%1$sResponse><%1$sResult><Credentials><AccessKeyId>%1$s</AccessKeyId><SecretAccessKey>s</SecretAccessKey>
-            <SessionToken>t</SessionToken><Expiration>2099-01-01T00:00:00Z</Expiration></Credentials></%1$sResult></%1$sResponse>
-            """;
     private static final String OF_CONTAINER = """
             {"AccessKeyId": "Container", "SecretAccessKey": "s", "Token": "t", "Expiration": "2099-01-01T00:00:00Z"}
             """;
@@ -73,7 +69,13 @@ class S3CredentialsTest {
         assertSigned(
                 "AssumeRoleWithWebIdentity ap-south-1 t",
                 "&region=ap-south-1",
-                Map.of("AWS_ROLE_ARN", ROLE, "AWS_WEB_IDENTITY_TOKEN_FILE", token.toString(), "AWS_REGION", "us-west-2"));
+                Map.of(
+                        "AWS_ROLE_ARN",
+                        ROLE,
+                        "AWS_WEB_IDENTITY_TOKEN_FILE",
+                        token.toString(),
+                        "AWS_REGION",
+                        "us-west-2"));
     }
 
     @Test
@@ -86,10 +88,14 @@ class S3CredentialsTest {
             String form = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
             var headers = exchange.getRequestHeaders();
             String answer = switch (exchange.getRequestURI().getPath()) {
-                case "/" -> OF_ROLE.formatted(form.replaceAll(".*Action=(\\w+).*", "$1"));
+                case "/" -> """
+            <%1$sResponse><%1$sResult><Credentials><AccessKeyId>%1$s</AccessKeyId><SecretAccessKey>s</SecretAccessKey>
+            <SessionToken>t</SessionToken><Expiration>2099-01-01T00:00:00Z</Expiration></Credentials></%1$sResult></%1$sResponse>
+            """.formatted(form.replaceAll(".*Action=(\\w+).*", "$1"));
                 case "/agent" -> OF_CONTAINER;
                 default -> {
-                    signers.add(String.valueOf(headers.getFirst("Authorization")).replaceAll(".*Credential=(\\w+)/\\d+/([^/]+).*", "$1 $2 ")
+                    signers.add(String.valueOf(headers.getFirst("Authorization"))
+                                    .replaceAll(".*Credential=(\\w+)/\\d+/([^/]+).*", "$1 $2 ")
                             + headers.getFirst("X-Amz-Security-Token"));
                     yield "x";
                 }
