@@ -1,5 +1,6 @@
 package dev.tidewater.fleet;
 
+import dev.tidewater.api.BridgeTime;
 import dev.tidewater.api.Aggregate;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
@@ -40,11 +41,7 @@ public final class FleetJob implements Job {
         Duration window = params.duration("window", Duration.ofSeconds(60));
         Windows.Closing closing = vehicleClosing(window, params.duration("grace", Duration.ofSeconds(2)));
 
-        KeyedStream<String, Scored> scored = flow.source(
-                        TELEMETRY,
-                        Codecs.strings(),
-                        Codecs.protobuf(Telemetry.getDefaultInstance(), Reading.class),
-                        partitioningOf(params))
+        KeyedStream<String, Scored> scored = readingsOf(flow, params)
                 .process(LearnedState.NODE, new AnomalyModel())
                 .unguarded(); // No reader changes an event's signals.
 
@@ -84,6 +81,17 @@ public final class FleetJob implements Job {
                         FleetTotals.AGGREGATE)
                 .map(FleetTotals::toFleetWindow)
                 .sink(FLEET_WINDOWS, Codecs.protobuf(FleetWindow.getDefaultInstance()));
+    }
+
+    private static KeyedStream<String, Reading> readingsOf(Flow flow, Params params) {
+        Codec<Reading> codec = Codecs.protobuf(Telemetry.getDefaultInstance(), Reading.class);
+        Partitioning partitioning = partitioningOf(params);
+        String kind = params.text("input", "source");
+        return switch (kind) {
+            case "source" -> flow.source(TELEMETRY, Codecs.strings(), codec, partitioning);
+            case "bridge" -> flow.bridge(TELEMETRY, Codecs.strings(), codec, BridgeTime.arrival());
+            default -> throw new IllegalArgumentException("input must be source or bridge, not " + kind);
+        };
     }
 
     private static Partitioning partitioningOf(Params params) {

@@ -11,7 +11,7 @@ final class Cadence {
     private static final long LONGEST_TRIPS_NS = 80 * MS;
 
     /// The operator's, which holds where the cluster's beat is shorter.
-    final long leastNs;
+    private final long leastNs;
 
     private long beatNs;
     /// What the wall clock showed at the time 0.
@@ -35,6 +35,11 @@ final class Cadence {
     /// When a reader that has caught up may next ask for input.
     long fetchAfter(long askedNs) {
         return hasGrid() ? next(askedNs, beatNs) : askedNs + beatNs;
+    }
+
+    /// The same for a reader that lets records gather for a while after each answer.
+    long gatherAfter(long askedNs, long answeredNs, long gatherNs) {
+        return fetchAfter(Math.max(askedNs, answeredNs + gatherNs - beatNs));
     }
 
     /// How much sooner than that it may ask, to share a wake-up.

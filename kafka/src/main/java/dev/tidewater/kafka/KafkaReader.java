@@ -259,7 +259,7 @@ final class KafkaReader implements LogReader {
     /// Whether it has rested enough to be worth a request of its own. One that gathers rests for longer than others,
     /// so as to ride with them.
     boolean isDue(Cadence cadence) {
-        long dueNs = gatherNs > 0 ? answeredNs + Math.max(gatherNs, cadence.leastNs) : cadence.fetchAfter(askedNs);
+        long dueNs = gatherNs > 0 ? cadence.gatherAfter(askedNs, answeredNs, gatherNs) : cadence.fetchAfter(askedNs);
         return !hasCaughtUp() || time.reached(dueNs - cadence.slackNs(), dueNs);
     }
 

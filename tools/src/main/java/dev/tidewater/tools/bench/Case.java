@@ -56,6 +56,10 @@ final class Case {
     boolean stockProducer;
     /// Whether the job keeps its vehicles' windows with timers of its own.
     boolean ownTimers;
+    /// Whether the job declares Java's partitioner.
+    boolean declaresPartitioner = true;
+    /// Whether the job reads its input through a bridge.
+    boolean bridged;
     /// Lengthens the usual warm-up.
     int extraWarmUpSeconds;
 

@@ -66,6 +66,22 @@ final class Cases {
                     c.floor = true;
                     c.atMost("scores_p99_ms", 50);
                 }),
+                of("L2-drain", "The same through a drain of one of four workers", c -> {
+                    c.durability = Durability.SYNCED;
+                    c.disturbance = Disturbance.DRAIN;
+                    c.atMost("steady_scores_p99_ms", 50);
+                    c.atMost("during_p99_ms", 50);
+                }),
+                of("L3", "L1 from a source that takes any partitioner", c -> {
+                    c.rate = 100_000;
+                    c.declaresPartitioner = false;
+                    c.atMost("scores_p99_ms", 30);
+                }),
+                of("L3-bridge", "L1 through a bridge in arrival time", c -> {
+                    c.rate = 100_000;
+                    c.bridged = true;
+                    c.atMost("scores_p99_ms", 30);
+                }),
                 of("M1", "Drain one of four workers", c -> {
                     moves(c, Disturbance.DRAIN, 4 * GIB);
                     c.atMost("done_s", 30);

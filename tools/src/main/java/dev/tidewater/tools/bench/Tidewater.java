@@ -1,5 +1,9 @@
 package dev.tidewater.tools.bench;
 
+import dev.tidewater.fleet.FleetJob;
+import dev.tidewater.core.model.Topic;
+import dev.tidewater.kafka.TopicSetup;
+import dev.tidewater.kafka.Topics;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.state.StoreUse;
 import dev.tidewater.node.Cluster;
@@ -62,7 +66,7 @@ final class Tidewater implements Engine {
                 rig.traffic().traffic(spec.vehicles, spec.stateBytes).shapes().contains(Shape.WRONG_PARTITION);
         Map<String, String> settings = new HashMap<>(Map.of(
                 "kafka", rig.brokers().config().bootstrap(),
-                "param.partitioning", hasMisplaced ? "any" : "java",
+                "param.partitioning", hasMisplaced || !spec.declaresPartitioner ? "any" : "java",
                 "param.window", Case.WINDOW_SECONDS + "s",
                 "lanes", Integer.toString(spec.lanes),
                 "bins", Integer.toString(spec.bins),
@@ -71,6 +75,12 @@ final class Tidewater implements Engine {
                 "durability", Values.word(spec.durability)));
         if (spec.exchangeLanes > 0) {
             settings.put("exchange-lanes", Integer.toString(spec.exchangeLanes));
+        }
+        if (spec.bridged) {
+            settings.put("param.input", "bridge");
+            try (Topics topics = Topics.open(rig.brokers().config())) {
+                new TopicSetup(topics).create(List.of(new Topic(FleetJob.TELEMETRY, spec.lanes, Topic.Use.SOURCE)), spec.durability);
+            }
         }
         if (spec.ownTimers) {
             settings.put("param.vehicle-windows", "timers");

@@ -13,7 +13,7 @@ final class Ticker {
     private static final long LEAST_GAP_MS = 10;
     private static final long MOST_GAP_MS = 1_000;
 
-    /// By how much a lane's next report must be overdue before the lane counts as quiet.
+    /// By how much a lane's next report must be overdue before the lane counts as quiet, at the least.
     private static final long QUIET_MS = 3;
 
     private final Runnable append;
@@ -50,7 +50,7 @@ final class Ticker {
     /// Whether the lane's own time stands still short of a want. Otherwise its frontier waits for some writer's
     /// output, which no tick speeds up.
     boolean isQuietBefore(long wantedMs, long reportIntervalMs, long nowMs) {
-        return reachedMs <= wantedMs && nowMs - reachedAtMs > reportIntervalMs + QUIET_MS;
+        return reachedMs <= wantedMs && nowMs - reachedAtMs > reportIntervalMs + Math.max(QUIET_MS, reportIntervalMs / 2);
     }
 
     /// Returns whether it appended a tick.
