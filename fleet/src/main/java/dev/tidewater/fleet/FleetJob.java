@@ -1,7 +1,7 @@
 package dev.tidewater.fleet;
 
-import dev.tidewater.api.BridgeTime;
 import dev.tidewater.api.Aggregate;
+import dev.tidewater.api.BridgeTime;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Flow;

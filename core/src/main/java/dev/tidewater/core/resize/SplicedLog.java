@@ -3,6 +3,7 @@ package dev.tidewater.core.resize;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.Beat;
 import dev.tidewater.core.log.Cost;
 import dev.tidewater.core.log.FenceMemory;
 import dev.tidewater.core.log.Header;
@@ -228,6 +229,11 @@ public final class SplicedLog implements Log {
     @Override
     public long fetchedBytes() {
         return log.fetchedBytes();
+    }
+
+    @Override
+    public void keep(Beat beat) {
+        log.keep(beat);
     }
 
     @Override

@@ -1,11 +1,11 @@
 package dev.tidewater.tools.bench;
 
-import dev.tidewater.fleet.FleetJob;
+import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Topic;
+import dev.tidewater.core.state.StoreUse;
+import dev.tidewater.fleet.FleetJob;
 import dev.tidewater.kafka.TopicSetup;
 import dev.tidewater.kafka.Topics;
-import dev.tidewater.core.model.Layout;
-import dev.tidewater.core.state.StoreUse;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Operator;
 import dev.tidewater.node.Waits;
@@ -79,7 +79,8 @@ final class Tidewater implements Engine {
         if (spec.bridged) {
             settings.put("param.input", "bridge");
             try (Topics topics = Topics.open(rig.brokers().config())) {
-                new TopicSetup(topics).create(List.of(new Topic(FleetJob.TELEMETRY, spec.lanes, Topic.Use.SOURCE)), spec.durability);
+                new TopicSetup(topics)
+                        .create(List.of(new Topic(FleetJob.TELEMETRY, spec.lanes, Topic.Use.SOURCE)), spec.durability);
             }
         }
         if (spec.ownTimers) {

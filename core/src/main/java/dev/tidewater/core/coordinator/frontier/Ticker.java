@@ -50,7 +50,8 @@ final class Ticker {
     /// Whether the lane's own time stands still short of a want. Otherwise its frontier waits for some writer's
     /// output, which no tick speeds up.
     boolean isQuietBefore(long wantedMs, long reportIntervalMs, long nowMs) {
-        return reachedMs <= wantedMs && nowMs - reachedAtMs > reportIntervalMs + Math.max(QUIET_MS, reportIntervalMs / 2);
+        return reachedMs <= wantedMs
+                && nowMs - reachedAtMs > reportIntervalMs + Math.max(QUIET_MS, reportIntervalMs / 2);
     }
 
     /// Returns whether it appended a tick.
