@@ -11,20 +11,27 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Params;
 import dev.tidewater.api.Received;
 import dev.tidewater.api.Sink;
+import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.sim.cluster.Janitor;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.cluster.WorkerNode;
 import dev.tidewater.sim.log.Cleaner;
+import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
+import dev.tidewater.sim.world.Dice;
+import dev.tidewater.sim.world.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WholeRecordsTest {
@@ -159,7 +166,77 @@ class WholeRecordsTest {
             scene.pass(10);
             scene.acceptLosses();
             assertThat(rows(scene, false))
-                    .isEqualTo(kind.equals("plain") ? List.of("a=new", "a=old") : List.of("a=new", "a=old", "a=new"));
+                    .isEqualTo(
+                            kind.equals("plain")
+                                    ? List.of("a=new", "a=old")
+                                    : List.of("a=new", "a=null", "a=old", "a=new"));
         }
+    }
+
+    @Test
+    void keysThatOnlyLostInputHadChangedGetTheirFormerValuesBack() {
+        try (Scene scene = running("compacted", 1)) {
+            List.of("changed", "deleted", "untouched").forEach(key -> scene.send(key, "old"));
+            scene.pass(8);
+            long end = scene.source.end();
+            Map.of("changed", "lost", "deleted", "gone", "added", "lost").forEach(scene::send);
+            scene.pass(2);
+            scene.world.brokers().goBack(scene.source, end);
+            scene.pass(5);
+            scene.acceptLosses();
+            Cleaner.compactSink(scene.sink, scene.sink.end());
+            assertThat(rows(scene, true)).containsExactlyInAnyOrder("changed=old", "deleted=old", "untouched=old");
+            assertThat(rows(scene, false)).hasSize(9);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aCompactedSinkEndsAsItsSurvivingInputDoesThroughLossesAndCrashes(int seed) {
+        Dice dice = new Dice(seed);
+        try (Scene scene = running("compacted", 1)) {
+            Janitor.employ(scene.cluster, _ -> {});
+            IntConsumer send = count -> IntStream.range(0, count).forEach(_ -> {
+                scene.send("k" + dice.below(60), dice.chance(0.2) ? "gone" : "v" + dice.below(1_000));
+                scene.world.scheduler().runFor(dice.scale(1, 400) * Scheduler.MS);
+            });
+            for (int loss = 0; loss < 3; loss++) {
+                send.accept(dice.below(60));
+                SimPartition loser = dice.pick(List.of(scene.source, scene.source, scene.sink));
+                long end = loser.end();
+                send.accept(dice.between(5, 30));
+                scene.await(() -> loser.end() > end);
+                scene.pass(3);
+                scene.world.brokers().goBack(loser, end);
+                send.accept(dice.below(10));
+                scene.pass(5);
+                scene.await(scene.leader().acceptLosses(Recovery.GO_BACK)::isDone);
+                for (int crashes = dice.below(4); crashes > 0; crashes--) {
+                    long sinkEnd = scene.sink.end();
+                    long untilNs = scene.world.scheduler().nowNs() + dice.scale(5, 3_000) * Scheduler.MS;
+                    scene.await(() -> scene.sink.end() > sinkEnd
+                            || scene.world.scheduler().nowNs() > untilNs);
+                    WorkerNode victim = dice.pick(scene.cluster.workers());
+                    victim.kill();
+                    victim.start();
+                }
+            }
+            scene.pass(30);
+            assertThat(tableIn(scene.sink)).isNotEmpty().isEqualTo(tableIn(scene.source));
+        }
+    }
+
+    static IntStream seeds() {
+        return IntStream.range(0, Integer.getInteger("seeds", 4));
+    }
+
+    private static Map<String, String> tableIn(SimPartition partition) {
+        Map<String, String> table = new TreeMap<>();
+        partition.records().stream()
+                .map(Stored::payload)
+                .filter(record -> record.key() != null)
+                .forEach(record -> table.put(text(record.key()), text(record.value())));
+        table.values().removeIf(List.of("gone", "null")::contains);
+        return table;
     }
 }

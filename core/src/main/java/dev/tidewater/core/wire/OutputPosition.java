@@ -23,6 +23,11 @@ public record OutputPosition(int stage, int bin, int generation, long ordinal, l
     /// The header of a reject by a bridge of the first format: its original's offset, as a varint.
     public static final String OFFSET_HEADER = "tidewater.offset";
 
+    /// In place of [#HEADER] on a record that gives a compacted sink's key its former value after a rollback. It has
+    /// the position of the bin's next output.
+    public static final String RESTORED_HEADER = "tidewater.restored";
+
+    private static final byte[] RESTORED_BYTES = RESTORED_HEADER.getBytes(UTF_8);
     private static final byte[] HEADER_BYTES = HEADER.getBytes(UTF_8);
     private static final int VERSION = 1;
 
@@ -41,7 +46,15 @@ public record OutputPosition(int stage, int bin, int generation, long ordinal, l
 
     /// Null for a stranger's record.
     public static @Nullable OutputPosition of(LogRecord record) {
-        Slice header = record.header(HEADER_BYTES);
+        return readIfSound(record.header(HEADER_BYTES));
+    }
+
+    /// Null unless the record has a [#RESTORED_HEADER].
+    public static @Nullable OutputPosition restoredBy(LogRecord record) {
+        return readIfSound(record.header(RESTORED_BYTES));
+    }
+
+    private static @Nullable OutputPosition readIfSound(@Nullable Slice header) {
         try {
             return header == null ? null : read(header);
         } catch (IllegalStateException | IndexOutOfBoundsException _) {

@@ -1,13 +1,15 @@
 package dev.tidewater.tools.verify;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.tidewater.api.Headers;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.tools.verify.Finding.Kind;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /// only if it has left a vacant offset, and if it is a tombstone or its key has a later record.
 ///
 /// After a rollback a bin sends all again from some ordinal on, so earlier records are held until that is known.
+/// No key may then end with another value than the reference's last.
 final class CompactedOutput implements BinOutput {
     /// @param vacancies how many of the sink's earlier offsets have no record
     private record Found(Emission record, long vacancies, boolean mayBeAbandoned) {}
@@ -34,6 +37,11 @@ final class CompactedOutput implements BinOutput {
     /// The missing values whose keys have had no later record so far.
     private final Map<ByteBuffer, Emission> unreplaced = new LinkedHashMap<>();
 
+    /// After a rollback, the keys whose last record so far was restored or may be abandoned.
+    private final Map<ByteBuffer, Emission> doubtful = new LinkedHashMap<>();
+
+    private final Map<ByteBuffer, Emission> lastDue = new HashMap<>();
+    private final boolean isWhole;
     private @Nullable Fault fault;
     private long expected;
     private long matched;
@@ -42,7 +50,9 @@ final class CompactedOutput implements BinOutput {
     private long lastRollbacksSince;
 
     /// @param vacancies counts the offsets without a record, as far as the sink has been read
-    CompactedOutput(Partition sink, Rollbacks rollbacks, LongSupplier vacancies) {
+    /// @param isWhole whether the reference gives all that the sink has ever had
+    CompactedOutput(Partition sink, Rollbacks rollbacks, LongSupplier vacancies, boolean isWhole) {
+        this.isWhole = isWhole;
         this.sink = sink;
         this.rollbacks = rollbacks;
         this.vacancies = vacancies;
@@ -52,6 +62,9 @@ final class CompactedOutput implements BinOutput {
     public void expect(byte @Nullable [] key, byte @Nullable [] value, Headers headers, long timeMs) {
         if (fault == null) {
             due.add(new Emission(key, value, headers, timeMs, expected++, -1));
+            if (!rollbacks.isEmpty()) {
+                lastDue.put(keyOf(due.getLast()), due.getLast());
+            }
             compareIfFinal();
         }
     }
@@ -67,10 +80,27 @@ final class CompactedOutput implements BinOutput {
                 found.removeLast();
             }
             found.add(new Found(record, vacancies.getAsLong(), rollbacks.list(sink, record.offset(), generation)));
+            doubtful.compute(keyOf(record), (_, _) -> found.getLast().mayBeAbandoned() ? record : null);
             lastOrdinal = record.ordinal();
             lastRollbacksSince = since;
             compareIfFinal();
         }
+    }
+
+    /// Takes in a record that is to give its key a former value again.
+    void findRestored(Emission record) {
+        if (rollbacks.isEmpty()) {
+            fail(Kind.SURPLUS, record, "no loss has been accepted, found the restored " + record);
+        }
+        doubtful.put(keyOf(record), record);
+    }
+
+    private boolean isRightLast(Emission record) {
+        Emission last = lastDue.get(keyOf(record));
+        return last == null
+                ? record.value() == null || !isWhole
+                : Arrays.equals(last.value(), record.value())
+                        && (last.value() == null || last.headers().equals(record.headers()));
     }
 
     private void compareIfFinal() {
@@ -115,7 +145,7 @@ final class CompactedOutput implements BinOutput {
     }
 
     private static ByteBuffer keyOf(Emission record) {
-        return ByteBuffer.wrap(requireNonNull(record.key()));
+        return ByteBuffer.wrap(requireNonNullElse(record.key(), new byte[0]));
     }
 
     private void fail(Kind kind, Emission at, String detail) {
@@ -127,12 +157,13 @@ final class CompactedOutput implements BinOutput {
         return matched;
     }
 
-    /// It does not wait for tombstones that may be gone.
     @Override
     public boolean isWaiting() {
-        if (fault != null || due.isEmpty()) {
-            return false;
-        }
+        return fault == null && (lacksLast() || !doubtful.values().stream().allMatch(this::isRightLast));
+    }
+
+    /// It passes over tombstones that may be gone.
+    private boolean lacksLast() {
         long room = vacancies.getAsLong()
                 - (found.isEmpty() ? usedVacancies : found.getLast().vacancies());
         return due.reversed().stream()
@@ -150,10 +181,16 @@ final class CompactedOutput implements BinOutput {
         for (Found rest : found) {
             if (!beyondEnd.test(rest.record()) && !rest.mayBeAbandoned()) {
                 fail(Kind.SURPLUS, rest.record(), "nothing was due, found " + rest.record());
-            } else if (rest.record().key() != null) {
+            } else {
                 unreplaced.remove(keyOf(rest.record()));
             }
         }
+        doubtful.forEach((key, last) -> {
+            unreplaced.remove(key);
+            if (!isRightLast(last)) {
+                fail(Kind.ALTERED, last, last + " stays the last of its key, in place of " + lastDue.get(key));
+            }
+        });
         unreplaced.values().stream()
                 .findFirst()
                 .ifPresent(last -> fail(Kind.LOST, last, last + " is missing, and is the last of its key"));

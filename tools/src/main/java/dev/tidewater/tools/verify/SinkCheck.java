@@ -70,7 +70,8 @@ final class SinkCheck implements AutoCloseable {
 
     private BinOutput newBin(Rollbacks rollbacks) {
         if (isCompacted) {
-            return new CompactedOutput(partition, rollbacks, () -> vacancies);
+            return new CompactedOutput(
+                    partition, rollbacks, () -> vacancies, firstMs == Long.MIN_VALUE && nextOffset == 0);
         }
         return rollbacks.isEmpty() ? new Sequence() : new StandingOutput(partition, rollbacks);
     }
@@ -159,6 +160,9 @@ final class SinkCheck implements AutoCloseable {
         passTo(record.offset());
         nextOffset++;
         OutputPosition position = positionOf(record);
+        if (position == null && restores(record)) {
+            return;
+        }
         if (position != null && position.stage() != stage.index() && sharesSink(position.stage())) {
             return;
         }
@@ -187,6 +191,18 @@ final class SinkCheck implements AutoCloseable {
                     "the record at offset " + record.offset() + ", key " + Emission.show(record.key())
                             + ", has no header that names a bin of this lane");
         }
+    }
+
+    /// Takes in a record if it gives a compacted sink's key its former value.
+    private boolean restores(ConsumerRecord<byte[], byte[]> record) {
+        OutputPosition next = OutputPosition.restoredBy(new StockRecord(record));
+        int bin = next == null ? -1 : next.bin() - stage.binNumber(lane.index(), 0);
+        if (next == null || bin < 0 || bin >= bins.length || !(bins[bin] instanceof CompactedOutput output)) {
+            return false;
+        }
+        Headers headers = Outgoing.jobsOwn(new StockRecord(record).headers());
+        output.findRestored(new Emission(record.key(), record.value(), headers, 0, next.ordinal(), record.offset()));
+        return true;
     }
 
     /// All stages write to the rejects. Each one's check reads its own records there.

@@ -30,7 +30,7 @@ class CompactedOutputTest {
     })
     void onlyWhatCompactionMayRemoveMayBeMissing(String sink, String verdict, boolean waits) {
         AtomicLong vacancies = new AtomicLong();
-        BinOutput output = new CompactedOutput(new Partition("out", 0), Rollbacks.NONE, vacancies::get);
+        BinOutput output = new CompactedOutput(new Partition("out", 0), Rollbacks.NONE, vacancies::get, true);
         DUE.stream()
                 .map(CompactedOutputTest::parse)
                 .forEach(due -> output.expect(due.key(), due.value(), due.headers(), 0));

@@ -152,12 +152,8 @@ final class SinkScan implements AutoCloseable {
         /// Takes in what the checkpoint covers, if the copy has come so far: all that it has produced and does not
         /// hold.
         void countCheckpointed(boolean isExchange) {
-            // A source's timers fire at their time, and an exchange's after it.
-            long untouchedMs = current.timeMs() + (isExchange ? 0 : 1);
             Holding.Copy copy = holding.copy();
-            if (copy == null
-                    || copy.cursor.position() < current.offset()
-                    || !(copy.cursor.isSettled() || copy.bin.nextDueMs() >= untouchedMs)) {
+            if (copy == null || !hasPassed(copy, current, isExchange)) {
                 return;
             }
             count = holding.held.isCompleteFrom(current.offset()) ? Count.EXACT : Count.GIVEN_UP;
@@ -270,6 +266,14 @@ final class SinkScan implements AutoCloseable {
         if (position.stage() == lane.stage() && bin >= 0 && bins.contains(bin)) {
             action.accept(requireNonNull(found[bin]));
         }
+    }
+
+    /// Whether a copy has produced all the output that a checkpoint covers.
+    static boolean hasPassed(Holding.Copy copy, Checkpoint checkpoint, boolean isExchange) {
+        // A source's timers fire at their time, and an exchange's after it.
+        long untouchedMs = checkpoint.timeMs() + (isExchange ? 0 : 1);
+        return copy.cursor.position() >= checkpoint.offset()
+                && (copy.cursor.isSettled() || copy.bin.nextDueMs() >= untouchedMs);
     }
 
     /// It should see a copy that has just been loaded before that replays, and perhaps drops, any output.

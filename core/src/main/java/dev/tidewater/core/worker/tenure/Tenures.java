@@ -47,6 +47,7 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
     private static final class Start {
         final ReplayCheck check;
         long givenUpMs = Long.MAX_VALUE;
+        boolean awaitsWithdrawal;
 
         Start(ReplayCheck check) {
             this.check = check;
@@ -63,6 +64,7 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
     private final LaneHoldings holdings;
     private final Stillness stillness;
     private final CheckAlarms alarms;
+    private final Withdrawals withdrawals;
     private final List<Handoff> handoffs = new ArrayList<>();
     private final List<SinkScan> scans = new ArrayList<>();
     /// The bins whose scan has begun, until their tenure starts.
@@ -90,6 +92,7 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
         this.holdings = holdings;
         this.stillness = new Stillness(context, stage.sinks(id.index()), ledger, controls, holdings);
         this.alarms = new CheckAlarms(holdings.changes);
+        this.withdrawals = new Withdrawals(context, id, ledger, this::loadAgain, queued::set);
     }
 
     /// Brings the holdings of some bins into line with the ledger.
@@ -150,7 +153,8 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
     private boolean tryStart(Holding holding, int generation) {
         Start start = starts.computeIfAbsent(holding.number, _ -> beginCheck(holding, generation));
         ReplayCheck.Verdict verdict = start.check.judge(holding);
-        if (verdict == ReplayCheck.Verdict.PENDING && !isGivenUp(holding, start)) {
+        start.awaitsWithdrawal = verdict == ReplayCheck.Verdict.SAME && !withdrawals.allow(holding, start.check.tenure);
+        if ((verdict == ReplayCheck.Verdict.PENDING || start.awaitsWithdrawal) && !isGivenUp(holding, start)) {
             setAlarms(holding, start);
             return false;
         }
@@ -158,7 +162,7 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
         if (starts.isEmpty()) {
             alarms.clear();
         }
-        if (verdict != ReplayCheck.Verdict.SAME) {
+        if (verdict != ReplayCheck.Verdict.SAME || start.awaitsWithdrawal) {
             start.check.tenure.silence(verdict == ReplayCheck.Verdict.DIFFERENT);
         }
         if (!holding.start(start.check.tenure) && holding.isSending()) {
@@ -168,7 +172,7 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
     }
 
     private void setAlarms(Holding holding, Start start) {
-        if (holding.copy() != null) {
+        if (holding.copy() != null && !start.awaitsWithdrawal) {
             alarms.wakeAt(holding.copy().cursor, start.check.dueMs(), holding.number);
         }
         if (start.givenUpMs != Long.MAX_VALUE) {
@@ -273,6 +277,10 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
         stillness.advance();
         boolean worked = !(starts.isEmpty() && queued.isEmpty())
                 && advanceChecks(context.settings().sliceItems());
+        if (!withdrawals.isIdle()) {
+            withdrawals.count();
+            context.scheduler().submit(Share.LOADS, withdrawals::advance);
+        }
         for (int i = scans.size() - 1; i >= 0; i--) {
             SinkScan scan = scans.get(i);
             if (scan.isOver()) {
@@ -323,5 +331,6 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
     @Override
     public void close() {
         scans.forEach(SinkScan::close);
+        withdrawals.close();
     }
 }
