@@ -1,5 +1,6 @@
 package dev.tidewater.core.ledger;
 
+import java.util.BitSet;
 import dev.tidewater.core.ledger.LaneLedger.Group;
 import dev.tidewater.core.model.BinSet;
 import java.util.Arrays;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 /// The status of each of a lane's bins. Bins that agree share one instance, so a rule is worked out once for them all.
 final class Statuses {
     private final BinStatus[] bins;
+    /// Null after a change.
+    private @Nullable List<Group> groups;
 
     Statuses(int count, BinStatus first) {
         bins = new BinStatus[count];
@@ -32,23 +35,15 @@ final class Statuses {
     }
 
     void set(Group group) {
+        groups = null;
         group.bins().stream().forEach(bin -> bins[bin] = group.status());
     }
 
-    /// Every reader of a lane does this for every eviction in it, so it tests a run of bins with one status only once.
-    @SuppressWarnings("ReferenceEquality") // Bins that agree share one instance.
     BinSet where(Predicate<BinStatus> test) {
-        IntStream.Builder found = IntStream.builder();
-        boolean passes = false;
-        for (int bin = 0; bin < bins.length; bin++) {
-            if (bin == 0 || bins[bin] != bins[bin - 1]) {
-                passes = test.test(bins[bin]);
-            }
-            if (passes) {
-                found.add(bin);
-            }
-        }
-        return BinSet.of(found.build());
+        return groups().stream()
+                .filter(group -> test.test(group.status()))
+                .map(Group::bins)
+                .reduce(BinSet.EMPTY, BinSet::union);
     }
 
     /// Applies `change` once to each distinct status among the bins, and returns those for which it gave a new one.
@@ -56,6 +51,7 @@ final class Statuses {
         IdentityHashMap<BinStatus, Optional<BinStatus>> results = new IdentityHashMap<>();
         Map<BinStatus, BinStatus> shared = new HashMap<>();
         IntStream.Builder changed = IntStream.builder();
+        groups = null;
         for (int bin : which.toArray()) {
             Optional<BinStatus> next = results.computeIfAbsent(
                     bins[bin],
@@ -69,14 +65,25 @@ final class Statuses {
     }
 
     List<Group> groups() {
-        Map<BinStatus, IntStream.Builder> groups = new LinkedHashMap<>();
-        IdentityHashMap<BinStatus, IntStream.Builder> seen = new IdentityHashMap<>();
-        for (int bin = 0; bin < bins.length; bin++) {
-            seen.computeIfAbsent(bins[bin], status -> groups.computeIfAbsent(status, _ -> IntStream.builder()))
-                    .add(bin);
+        if (groups == null) {
+            Map<BinStatus, BitSet> found = new LinkedHashMap<>();
+            for (int first = 0, end; first < bins.length; first = end) {
+                end = endOfRun(first);
+                found.computeIfAbsent(bins[first], _ -> new BitSet()).set(first, end);
+            }
+            groups = found.entrySet().stream()
+                    .map(group -> new Group(BinSet.copyOf(group.getValue()), group.getKey()))
+                    .toList();
         }
-        return groups.entrySet().stream()
-                .map(group -> new Group(BinSet.of(group.getValue().build()), group.getKey()))
-                .toList();
+        return groups;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Bins that agree share one instance.
+    private int endOfRun(int first) {
+        int end = first + 1;
+        while (end < bins.length && bins[end] == bins[first]) {
+            end++;
+        }
+        return end;
     }
 }

@@ -18,9 +18,11 @@ public final class BinSet {
     private static final int MAX_ROUNDED_BINS = 2 * MAX_BINS;
 
     private final BitSet bits;
+    private final int size;
 
     private BinSet(BitSet bits) {
         this.bits = bits;
+        this.size = bits.cardinality();
     }
 
     public static BinSet of(int... bins) {
@@ -37,7 +39,9 @@ public final class BinSet {
 
     /// The bins from `from` up to, but not including, `to`.
     public static BinSet range(int from, int to) {
-        return of(IntStream.range(from, to));
+        BitSet bits = new BitSet();
+        bits.set(from, Math.max(from, to));
+        return new BinSet(bits);
     }
 
     @JsonCreator
@@ -68,7 +72,7 @@ public final class BinSet {
     }
 
     public int size() {
-        return bits.cardinality();
+        return size;
     }
 
     /// The lowest bin that is not below this one, or -1.
@@ -92,15 +96,15 @@ public final class BinSet {
     }
 
     public BinSet union(BinSet other) {
-        return combine(other, BitSet::or);
+        return other.isEmpty() ? this : combine(other, BitSet::or);
     }
 
     public BinSet intersect(BinSet other) {
-        return combine(other, BitSet::and);
+        return end() <= other.end() ? combine(other, BitSet::and) : other.intersect(this);
     }
 
     public BinSet minus(BinSet other) {
-        return combine(other, BitSet::andNot);
+        return bits.intersects(other.bits) ? combine(other, BitSet::andNot) : this;
     }
 
     private BinSet combine(BinSet other, BiConsumer<BitSet, BitSet> operation) {

@@ -1,5 +1,7 @@
 package dev.tidewater.core.coordinator;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -240,6 +242,29 @@ class StandbysTest {
         rig.writer("w1").copies = false;
         rig.run(1_000);
         assertThat(coveredOn(rig, "w0")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void followersOfBinsThatAreCheckpointedInTurnsComeRightAfterEachTurn(int standbys) {
+        Rig rig = new Rig(Fixtures.layout(1, 512, 0), CoordinatorSettings.DEFAULT.withStandbys(standbys));
+        rig.startCoordinator("c0");
+        StubWriter owner = rig.startWriter("w0");
+        rig.run(5_000);
+        owner.checkpoint(new LaneId(0, 0), BinSet.range(0, 256), 100_000);
+        rig.run(5_000);
+        owner.checkpoint(new LaneId(0, 0), BinSet.range(256, 512), 200_000);
+        rig.startWriter("w1");
+        rig.run(500);
+        if (standbys == 0) {
+            rig.await(rig.leader().drain("w0"));
+        }
+        rig.run(10_000);
+        assertThat(rig.records(Follow.class)).extracting(Follow::bins).containsExactly(BinSet.range(256, 512));
+
+        owner.checkpoint(new LaneId(0, 0), BinSet.range(0, 256), 400_000);
+        rig.run(2_000);
+        assertThat(rig.records(Follow.class).getLast().bins()).isEqualTo(BinSet.range(0, 256));
     }
 
     @Test

@@ -1,5 +1,9 @@
 package dev.tidewater.core.coordinator;
 
+import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.ledger.Checkpoint;
+import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerCodec;
@@ -133,6 +137,28 @@ public final class StubWriter {
                 }
             }
         });
+    }
+
+    /// Publishes a checkpoint of some bins that it has owned from the start, and that have the same last one.
+    void checkpoint(LaneId lane, BinSet bins, long offset) {
+        BinStatus status = readers.get(lane).ledger().status(bins.firstFrom(0));
+        Checkpoint last = status.current();
+        Checkpoint next = new Checkpoint(
+                new CheckpointId(writer.id(), clock.wallMs()),
+                offset,
+                clock.wallMs(),
+                last.sinkOffsets(),
+                List.of(),
+                null,
+                null,
+                clock.wallMs(),
+                null,
+                0,
+                false,
+                null);
+        LedgerCodec.append(
+                log.appender(layout.ledger(lane)),
+                new LedgerRecord.Published(next, List.of(new LedgerRecord.Part(bins, status.newestGeneration(), last.id()))));
     }
 
     WorkerMessage.Load load() {

@@ -1,5 +1,7 @@
 package dev.tidewater.core.coordinator.lanes;
 
+import java.util.function.BinaryOperator;
+import java.util.Comparator;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Mark;
 
@@ -13,6 +15,9 @@ public final class LongReplay {
 
     private static final long LEAST_MS = 15_000;
     private static final long LEAST_RECORDS = 200_000;
+    private static final long RECENT_TURN_MS = 3_000;
+    /// A bin that has been passed over for longer cannot be checkpointed, or has a standby and needs no turn.
+    private static final long LONGEST_ROUND_MS = 90_000;
 
     private LongReplay() {}
 
@@ -22,5 +27,19 @@ public final class LongReplay {
         return marked != null
                 && marked.takenMs() - current.takenMs() > LEAST_MS
                 && marked.offset() - current.offset() > LEAST_RECORDS;
+    }
+
+    /// Whether its owner has so many bins that it checkpoints them in turns, and this one's has yet to come again.
+    /// Followers that come right after each turn replay a second or two of the lane, and not half a round.
+    public static boolean awaitsTurn(Lane lane, int bin) {
+        Checkpoint own = lane.ledger().status(bin).current();
+        Checkpoint newest = lane.ledger().groups().stream()
+                .map(group -> group.status().current())
+                .filter(other -> other.id().writer() == own.id().writer())
+                .reduce(own, BinaryOperator.maxBy(Comparator.comparingLong(Checkpoint::takenMs)));
+        long sinceMs = newest.takenMs() - own.takenMs();
+        return sinceMs > RECENT_TURN_MS
+                && sinceMs < LONGEST_ROUND_MS
+                && newest.offset() - own.offset() > LEAST_RECORDS / 10;
     }
 }

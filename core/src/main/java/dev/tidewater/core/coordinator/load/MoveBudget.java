@@ -193,9 +193,11 @@ public final class MoveBudget {
         return Math.clamp(replayMs, CHEAPEST_START_MS, DEAREST_START_MS);
     }
 
+    /// A standby's bins, too, have to be set apart and to catch up.
     private long copyMs(Step step, boolean isCopied) {
         long bytesMs = isCopied ? 0 : FULL_COPY_MS * step.bytes() / Step.MAX_BYTES;
-        return Math.clamp(bytesMs, startMs(step, isCopied), FULL_COPY_MS);
+        long binsMs = FULL_COPY_MS * step.bins().size() / (2 * Step.MAX_BINS);
+        return Math.clamp(Math.max(bytesMs, binsMs), startMs(step, isCopied), FULL_COPY_MS);
     }
 
     /// With no events, there is nothing to delay.

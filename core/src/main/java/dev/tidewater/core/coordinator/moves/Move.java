@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.moves;
 
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -186,6 +187,13 @@ public final class Move {
         }
         longReplaySinceMs = requireNonNullElse(longReplaySinceMs, clock.nowMs());
         return clock.nowMs() - longReplaySinceMs;
+    }
+
+    /// Its bins may belong to two turns.
+    boolean awaitsCheckpointTurn() {
+        BinSet pinned = destinationHolding().pinned();
+        return IntStream.of(step.bins().firstFrom(0), step.bins().end() - 1)
+                .anyMatch(bin -> !pinned.contains(bin) && LongReplay.awaitsTurn(lane, bin));
     }
 
     /// Whether it is ready, and waits for nothing but the budget.

@@ -168,10 +168,11 @@ public final class Mover {
     /// Asks for one if the step would have a [LongReplay], and returns whether that is still worth waiting for.
     private boolean awaitsCheckpoint(Move move) {
         long waitedMs = move.checkpointWaitMs();
-        if (waitedMs >= 0) {
+        boolean awaitsTurn = move.awaitsCheckpointTurn();
+        if (waitedMs >= 0 || awaitsTurn) {
             uncheckpointed.merge(move.step().lane(), move.step().bins(), BinSet::union);
         }
-        return waitedMs >= 0 && waitedMs < LongReplay.WAIT_MS;
+        return awaitsTurn || (waitedMs >= 0 && waitedMs < LongReplay.WAIT_MS);
     }
 
     private void countUnderWay() {

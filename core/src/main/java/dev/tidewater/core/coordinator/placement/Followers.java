@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.placement;
 
+import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.lanes.LongReplay;
 import dev.tidewater.core.coordinator.load.Loads;
@@ -136,12 +137,18 @@ public final class Followers {
         }
         long waitedMs = clock.nowMs() - lackingSinceMs.computeIfAbsent(lane.id(), _ -> clock.nowMs());
         long recentMs = clock.wallMs() - RECENT_MS;
-        return BinSet.of(bins.stream().filter(bin -> {
-            long takenMs = lane.ledger().status(bin).current().takenMs();
-            return LongReplay.awaits(lane, bin)
-                    ? waitedMs > LongReplay.WAIT_MS
-                    : waitedMs > RECENT_MS || takenMs == 0 || takenMs > recentMs;
-        }));
+        BinSet worthwhile = BinSet.EMPTY;
+        for (LaneLedger.Group group : lane.ledger().groups()) {
+            BinSet alike = bins.intersect(group.bins());
+            if (!alike.isEmpty() && !LongReplay.awaitsTurn(lane, alike.firstFrom(0))) {
+                long takenMs = group.status().current().takenMs();
+                boolean isDue = LongReplay.awaits(lane, alike.firstFrom(0))
+                        ? waitedMs > LongReplay.WAIT_MS
+                        : waitedMs > RECENT_MS || takenMs == 0 || takenMs > recentMs;
+                worthwhile = isDue ? worthwhile.union(alike) : worthwhile;
+            }
+        }
+        return worthwhile;
     }
 
     /// Their old owner may become their standby, with nothing to copy.

@@ -17,6 +17,8 @@ final class StandbyPlacer {
     /// Among so many writers one owner's bins in a lane are shared. Each gets that much more to do if it is lost, and
     /// each has to read the lane.
     private static final int SPREAD = 3;
+    /// A writer takes up all the bins of one ledger record in one duty cycle, while its events wait.
+    private static final int MOST_BINS = 2 * Step.MAX_BINS;
 
     private final StandbyRoom room;
     private final Loads loads;
@@ -122,7 +124,7 @@ final class StandbyPlacer {
         long freeBytes = room.freeBytes(standby);
         IntStream.Builder piece = IntStream.builder();
         long bytes = 0;
-        for (int bin : wanted.stream().limit(Math.max(0, mostBins)).toArray()) {
+        for (int bin : wanted.stream().limit(Math.clamp(mostBins, 0, MOST_BINS)).toArray()) {
             boolean isFirst = coldBytes + bytes == 0;
             bytes += loads.bytes(lane.id(), BinSet.of(bin));
             if (bytes > freeBytes || (coldBytes + bytes > Step.MAX_BYTES && !isFirst)) {

@@ -40,10 +40,10 @@ import org.jspecify.annotations.Nullable;
 /// Takes checkpoints of a writer's bins in one lane, one cursor at a time, and publishes them.
 public final class Checkpointer {
     /// Capturing holds the thread, so a writer with more bins in a lane takes them in turns.
-    static final int MOST_BINS = 2048;
+    static final int MOST_BINS = 1024;
     /// With more turns than this the interval stretches. Each bin costs a file, a merge and garbage, however little of
     /// it has changed, and 100,000 of them every few seconds would take more time than their events.
-    private static final int MOST_TURNS_PER_INTERVAL = 4;
+    private static final int MOST_TURNS_PER_INTERVAL = 8;
 
     /// Idle bins are taken this often too. Otherwise retention would in the end remove the part of the sinks that a
     /// takeover scans, and nobody would notice an absent store until it was needed.

@@ -71,7 +71,12 @@ final class Stillness {
     }
 
     private Stream<Holding> unsettled() {
-        for (int bin : unsettled.stream().toArray()) {
+        IntStream.of(unsettled.stream().toArray()).forEach(this::review);
+        return unsettled.stream().mapToObj(bin -> requireNonNull(holdings.get(bin)));
+    }
+
+    /// Looks at a bin now, while it is in the processor's cache, which spares the next look at all that have changed.
+    void review(int bin) {
             Holding holding = holdings.get(bin);
             if (holding == null
                     || !holding.isAssigned()
@@ -80,8 +85,6 @@ final class Stillness {
                                     == requireNonNull(holding.ownership()).generation)) {
                 unsettled.clear(bin);
             }
-        }
-        return unsettled.stream().mapToObj(bin -> requireNonNull(holdings.get(bin)));
     }
 
     private static boolean isLevel(Holding holding) {

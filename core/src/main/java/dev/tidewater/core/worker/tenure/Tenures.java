@@ -168,6 +168,7 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
         if (!holding.start(start.check.tenure) && holding.isSending()) {
             loadAgain(holding);
         }
+        stillness.review(holding.number);
         return true;
     }
 
