@@ -1,9 +1,9 @@
 package dev.tidewater.core.ledger;
 
-import java.util.BitSet;
 import dev.tidewater.core.ledger.LaneLedger.Group;
 import dev.tidewater.core.model.BinSet;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;

@@ -1,7 +1,5 @@
 package dev.tidewater.core.coordinator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,6 +23,8 @@ import dev.tidewater.core.state.DamagedFile;
 import dev.tidewater.core.state.StoreFindings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StandbysTest {
     private static final int BINS = 248;

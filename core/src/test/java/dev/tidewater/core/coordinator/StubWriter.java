@@ -1,13 +1,12 @@
 package dev.tidewater.core.coordinator;
 
-import dev.tidewater.core.ledger.LedgerRecord;
-import dev.tidewater.core.state.CheckpointId;
-import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.BinStatus;
+import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerReader;
+import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.LedgerRecord.Marked;
 import dev.tidewater.core.ledger.LedgerRecord.Released;
 import dev.tidewater.core.ledger.LedgerRecord.Scanned;
@@ -28,6 +27,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Site;
 import dev.tidewater.core.model.Writer;
+import dev.tidewater.core.state.CheckpointId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -158,7 +158,8 @@ public final class StubWriter {
                 null);
         LedgerCodec.append(
                 log.appender(layout.ledger(lane)),
-                new LedgerRecord.Published(next, List.of(new LedgerRecord.Part(bins, status.newestGeneration(), last.id()))));
+                new LedgerRecord.Published(
+                        next, List.of(new LedgerRecord.Part(bins, status.newestGeneration(), last.id()))));
     }
 
     WorkerMessage.Load load() {

@@ -1,9 +1,9 @@
 package dev.tidewater.core.coordinator.lanes;
 
-import java.util.function.BinaryOperator;
-import java.util.Comparator;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Mark;
+import java.util.Comparator;
+import java.util.function.BinaryOperator;
 
 /// When a new follower had better wait for a checkpoint than start from the last.
 ///

@@ -1,6 +1,5 @@
 package dev.tidewater.core.coordinator.moves;
 
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -23,6 +22,7 @@ import dev.tidewater.core.plan.Step;
 import dev.tidewater.core.wire.SourceTime;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// One pending step: follow, wait until the destination is ready, assign, and wait for the release.

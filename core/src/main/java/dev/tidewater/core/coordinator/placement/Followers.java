@@ -1,6 +1,5 @@
 package dev.tidewater.core.coordinator.placement;
 
-import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.lanes.LongReplay;
 import dev.tidewater.core.coordinator.load.Loads;
@@ -11,6 +10,7 @@ import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.coordinator.retention.StoreHealth;
 import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.Checkpoint;
+import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.message.CoordinatorMessage.Roles;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Clock;

@@ -22,6 +22,7 @@ import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.cursor.Cursor;
 import dev.tidewater.core.worker.cursor.Cursors;
 import dev.tidewater.core.worker.holding.Holding;
+import dev.tidewater.core.worker.holding.HoldingSet;
 import dev.tidewater.core.worker.output.AckBarrier;
 import dev.tidewater.core.worker.output.Interceptor;
 import dev.tidewater.core.worker.output.Outlet;
@@ -29,8 +30,6 @@ import dev.tidewater.core.worker.output.OutputBudget;
 import dev.tidewater.core.worker.schedule.Share;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.IntPredicate;
@@ -68,7 +67,7 @@ public final class Combiner implements Interceptor {
     private final LaneLedger ledger;
     private final BinRunner runner;
     private final Cursors cursors;
-    private final Collection<Holding> holdings;
+    private final HoldingSet holdings;
     private final Outlet outlet;
     private final List<Feed> feeds;
     private final List<Crowd> gathering = new ArrayList<>();
@@ -82,7 +81,7 @@ public final class Combiner implements Interceptor {
             LaneLedger ledger,
             BinRunner runner,
             Cursors cursors,
-            Collection<Holding> holdings,
+            HoldingSet holdings,
             Outlet outlet) {
         this.context = context;
         this.budget = context.unacknowledged();
@@ -188,7 +187,17 @@ public final class Combiner implements Interceptor {
             return false;
         }
         boolean isWorthwhile = crowd.records() > Math.max(1, holdings.size() / BINS_PER_RECORD);
-        crowd.close(isWorthwhile && !mayHang(crowd.timeMs) ? wholeBins(crowd) : new BitSet());
+        if (mayHang(crowd.timeMs)) {
+            crowd.addNothingUp();
+        } else if (isWorthwhile) {
+            if (crowd.judgedBins() == 0) {
+                var _ = judge(crowd, context.settings().sliceItems());
+            }
+            if (crowd.judgedBins() < stage.binsPerLane()) {
+                context.scheduler().submit(Share.TIMERS, items -> judge(crowd, items));
+                return false;
+            }
+        }
         crowd.bins().forEach(bin -> noteLeft(crowd.channel, bin, crowd.timeMs));
         unsent.add(crowd);
         return true;
@@ -199,20 +208,20 @@ public final class Combiner implements Interceptor {
         return ledger.stuck().withoutInput().stream().anyMatch(call -> call.timeMs() >= timeMs);
     }
 
-    /// Those of which the crowd has every record that their timers produce for its time. Nothing of that time may have
-    /// been left to a later tenure, a timer that has yet to fire, an earlier tenure or an earlier crowd.
-    private BitSet wholeBins(Crowd crowd) {
+    /// Finds out for some more bins whether the crowd has every record that their timers produce for its time, and
+    /// returns whether there were any. Nothing of that time may have been left to a later tenure, a timer that has
+    /// yet to fire, an earlier tenure or an earlier crowd. A bin that is whole stays so until it is flushed.
+    private boolean judge(Crowd crowd, int bins) {
         long[] leftMs = feeds.get(crowd.channel).leftMs;
-        BitSet whole = new BitSet();
-        for (Holding holding : holdings) {
-            int bin = holding.number;
-            whole.set(
-                    bin,
-                    holding.sendsAllOutputOf(crowd.timeMs)
-                            && holding.frontierMs() > crowd.timeMs
-                            && (leftMs.length == 0 || leftMs[bin] < crowd.timeMs));
+        int first = crowd.judgedBins();
+        for (int bin = first; bin < Math.min(first + bins, stage.binsPerLane()); bin++) {
+            Holding holding = holdings.get(bin);
+            crowd.judgeNext(holding != null
+                    && holding.sendsAllOutputOf(crowd.timeMs)
+                    && holding.frontierMs() > crowd.timeMs
+                    && (leftMs.length == 0 || leftMs[bin] < crowd.timeMs));
         }
-        return whole;
+        return crowd.judgedBins() > first;
     }
 
     private boolean send(int items) {

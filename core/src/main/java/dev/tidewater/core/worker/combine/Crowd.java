@@ -10,8 +10,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// The records that a lane's timers produce for one channel and time. They are gathered, and then sent by [Block].
@@ -31,7 +31,9 @@ final class Crowd {
     private final NavigableMap<Integer, BinRecords> bins = new TreeMap<>();
 
     private final List<AckBarrier> barriers = new ArrayList<>();
-    private BitSet whole = new BitSet();
+    private final BitSet contributors = new BitSet();
+    private final BitSet whole = new BitSet();
+    private int judgedBins;
     private @Nullable BinRecords latest;
     private @Nullable BlockSender sender;
     private int records;
@@ -51,6 +53,7 @@ final class Crowd {
         if (latest == null || latest.bin != bin) {
             int likelyBytes = latest == null ? 0 : latest.end() + latest.end() / 4;
             latest = bins.computeIfAbsent(bin, _ -> new BinRecords(bin, generation, output, likelyBytes));
+            contributors.set(bin);
         }
         long before = latest.heapBytes();
         latest.add(output);
@@ -68,8 +71,9 @@ final class Crowd {
         return records;
     }
 
-    Set<Integer> bins() {
-        return bins.keySet();
+    /// Those that it has had records of.
+    IntStream bins() {
+        return contributors.stream();
     }
 
     /// For how long it has been seen not to grow.
@@ -79,11 +83,18 @@ final class Crowd {
         return nowMs - grownMs;
     }
 
-    /// Ends the gathering.
-    ///
-    /// @param wholeBins those of which it has every record for its time, even if that is none
-    void close(BitSet wholeBins) {
-        whole = wholeBins;
+    /// So many of the lane's first bins have been judged.
+    int judgedBins() {
+        return judgedBins;
+    }
+
+    /// Says of the next bin whether the crowd has every record for its time, even if that is none.
+    void judgeNext(boolean isWhole) {
+        whole.set(judgedBins++, isWhole);
+    }
+
+    void addNothingUp() {
+        whole.clear();
     }
 
     /// Handles one record, once it is closed. Returns false if all have been sent, and then lets its barriers go.

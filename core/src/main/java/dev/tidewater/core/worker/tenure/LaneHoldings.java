@@ -12,7 +12,6 @@ import dev.tidewater.core.worker.holding.Holding;
 import dev.tidewater.core.worker.holding.HoldingSet;
 import dev.tidewater.core.worker.output.Outlet;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -136,7 +135,7 @@ public final class LaneHoldings implements AutoCloseable {
     }
 
     /// In ascending order.
-    public Collection<Holding> all() {
+    public HoldingSet all() {
         return all;
     }
 

@@ -77,14 +77,13 @@ final class Stillness {
 
     /// Looks at a bin now, while it is in the processor's cache, which spares the next look at all that have changed.
     void review(int bin) {
-            Holding holding = holdings.get(bin);
-            if (holding == null
-                    || !holding.isAssigned()
-                    || (isLevel(holding)
-                            && ledger.status(bin).newestGeneration()
-                                    == requireNonNull(holding.ownership()).generation)) {
-                unsettled.clear(bin);
-            }
+        Holding holding = holdings.get(bin);
+        if (holding == null
+                || !holding.isAssigned()
+                || (isLevel(holding)
+                        && ledger.status(bin).newestGeneration() == requireNonNull(holding.ownership()).generation)) {
+            unsettled.clear(bin);
+        }
     }
 
     private static boolean isLevel(Holding holding) {

@@ -17,6 +17,9 @@ import dev.tidewater.api.Windows;
 import dev.tidewater.api.guard.Hang;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.log.MemoryLog;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.wire.Block;
 import dev.tidewater.core.wire.ExchangeValue;
 import dev.tidewater.core.wire.Total;
@@ -54,6 +57,19 @@ class CombinerTest {
     @Test
     void aClosingLeavesAsOneTotal() {
         assertThat(sent(close(rigOf(SUM)))).containsExactly("total 10");
+    }
+
+    @Test
+    void soItDoesFromMoreBinsThanAreJudgedAtOnce() {
+        WorkerRig rig =
+                new WorkerRig(new Closing(key -> key, SUM), SELF, new MemoryLog.Topics(), Formats.NEWEST, 2_048);
+        rig.assign(1, SELF, Tenure.AT_ONCE);
+        rig.record(new LedgerRecord.Assign(1, BinSet.range(1, 2_048), new Tenure(2, SELF, Tenure.AT_ONCE), null));
+        rig.pass(0);
+        rig.append(1, 1_000);
+        rig.append(11, 1);
+        rig.pass(1_000);
+        assertThat(sent(rig)).containsExactly("total 4500");
     }
 
     @Test

@@ -149,7 +149,7 @@ class CrowdTest {
         BitSet whole = new BitSet();
         whole.set(0, BINS);
         IntStream.of(bins).forEach(whole::clear);
-        crowd.close(whole);
+        IntStream.range(0, whole.length()).forEach(bin -> crowd.judgeNext(whole.get(bin)));
     }
 
     private void sendAll() {
