@@ -44,7 +44,7 @@ public final class NodeMain {
             Files.deleteIfExists(data.resolve(READY_FILE));
             NativeCodecs.unpackUnder(data);
             NativeCodecs.load(data);
-            Thread warmUp = Thread.ofPlatform().name("warm-up").start(WarmUp::run);
+            Thread warmUp = Thread.ofPlatform().name("warm-up").start(() -> WarmUp.run(launch.role(), data));
             Cluster cluster = awaitJob(new Cluster(config, data.resolve("jar-copies")));
             warmUp.join();
             Waits.until(Waits.FOREVER, POLL, start(launch, cluster, data, new Restart()));

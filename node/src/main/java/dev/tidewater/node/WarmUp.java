@@ -5,6 +5,8 @@ import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Json;
+import dev.tidewater.node.worker.DrillGround;
+import java.nio.file.Path;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -16,7 +18,8 @@ import java.util.Set;
 import java.util.UUID;
 
 /// Writes and reads one of each message and ledger record. The first of a kind costs tens of milliseconds of class
-/// loading and introspection, which would otherwise stall an event loop in the middle of the first move.
+/// loading and introspection, which would otherwise stall an event loop in the middle of the first move. For the same
+/// reason, a worker then practises a move.
 public final class WarmUp {
     private static final List<Class<?>> FAMILIES =
             List.of(WorkerMessage.class, CoordinatorMessage.class, LedgerRecord.class);
@@ -35,9 +38,12 @@ public final class WarmUp {
 
     private WarmUp() {}
 
-    public static void run() {
+    static void run(Role role, Path data) {
         for (Class<?> family : FAMILIES) {
             samples(family).forEach(sample -> Json.read(Json.write(sample), family));
+        }
+        if (role == Role.WORKER) {
+            var _ = DrillGround.run(data.resolve("drill"));
         }
     }
 

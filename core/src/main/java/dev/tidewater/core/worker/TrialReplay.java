@@ -43,20 +43,6 @@ import org.jspecify.annotations.Nullable;
 /// A real [Worker] does the replay, in a [SandboxLog] whose ledger says that nothing has been sent since the
 /// checkpoints.
 public final class TrialReplay implements AutoCloseable {
-    /// Tells the worker its lane, and takes no notice of what it reports.
-    private record OneWayLink(Queue<CoordinatorMessage> messages) implements Link {
-        @Override
-        public void sendToAll(WorkerMessage message) {}
-
-        @Override
-        public void sendToLeader(WorkerMessage message) {}
-
-        @Override
-        public @Nullable CoordinatorMessage poll() {
-            return messages.poll();
-        }
-    }
-
     private final SentOutput sent;
     private final Worker worker;
     private final int bins;
@@ -100,20 +86,7 @@ public final class TrialReplay implements AutoCloseable {
                         new LedgerRecord.Assign(
                                 term, ledger.all(), new Tenure(ledger.generation() + 1, writer, Tenure.AT_ONCE), null))
                 .forEach(record -> LedgerCodec.append(sandbox.appender(layout.ledger(lane)), record));
-        Queue<CoordinatorMessage> messages = new ArrayDeque<>();
-        messages.add(
-                new CoordinatorMessage.Directions(term, List.of(lane), false, 0, 0, 0, null, null, null, null, null));
-        worker = new Worker(
-                writer,
-                Site.UNKNOWN,
-                true,
-                layout,
-                versions,
-                WorkerSettings.DEFAULT,
-                sandbox,
-                state,
-                new OneWayLink(messages),
-                clock);
+        worker = LoneWorker.start(writer, layout, versions, lane, sandbox, state, clock);
     }
 
     /// Does a bounded amount of work, and returns whether there may be more to do at once.
