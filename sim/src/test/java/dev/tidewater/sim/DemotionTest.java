@@ -10,6 +10,7 @@ import dev.tidewater.sim.LoadedScene.Load;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.cluster.WorkerNode;
 import dev.tidewater.sim.world.Dice;
+import dev.tidewater.sim.world.Machine;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,6 +60,55 @@ class DemotionTest {
         }
     }
 
+    /// It runs for 5 ms in every 50, which is enough for this load.
+    @Test
+    void aWorkerThatStuttersLosesItsBinsAlthoughItKeepsUpAndFailsItsTrial() {
+        long fromMs = scene.nowMs();
+        var _ = victim.machine().throttle(50 * MS);
+        scene.feed(2, 40);
+        assertThat(view().bins()).isZero();
+
+        scene.feed(5, 40);
+        for (int second = 0; second < 70; second++) {
+            scene.scheduler.runFor(1_000 * MS);
+            assertThat(demoted()).containsExactly("w1");
+        }
+        assertThat(scene.waitMs(LoadedScene.ANSWERS, 1, fromMs + 1_500, scene.nowMs()))
+                .isLessThan(30);
+    }
+
+    /// For a moment afterwards it gets no input and is woken late, as when much has piled up on its machine.
+    @Test
+    void oneLongStallDemotesNobodyButASecondDoes() {
+        assertThatOutputIsLateAndNobodyIsDemoted(this::stallForTwoSeconds);
+        stallForTwoSeconds();
+        assertThat(demoted()).containsExactly("w1");
+    }
+
+    private void stallForTwoSeconds() {
+        Machine machine = victim.machine();
+        Object input = scene.world.brokers().partition(new Partition("in", 0));
+        machine.stall(2_000 * MS);
+        scene.scheduler.after(2_000 * MS, () -> scene.scheduler.after(800 * MS, machine.throttle(50 * MS)));
+        scene.scheduler.after(
+                2_800 * MS, scene.world.network().cut((from, to) -> input.equals(from) && machine.equals(to)));
+        scene.feed(6);
+    }
+
+    @Test
+    void aWorkerIsNotJudgedByItsFirstInputHoweverLateThatComes() {
+        try (LoadedScene idle =
+                new LoadedScene(Setup.standard(4, 1), 4, 32, new Load(Extra.NOTHING, 500, 100, MS, 0))) {
+            idle.scheduler.runFor(45_000 * MS);
+            var _ = idle.cluster.workers().getFirst().machine().throttle(200 * MS);
+            idle.feed(8);
+            assertThat(idle.leader().status().workers()).allMatch(worker -> worker.demoted() == null);
+
+            idle.feed(12);
+            assertThat(idle.leader().status().workers().getFirst().demoted()).isNotNull();
+        }
+    }
+
     private Runnable slowDown(String part) {
         return switch (part) {
             case "processor" -> victim.machine().throttle(200 * MS);
@@ -74,7 +124,8 @@ class DemotionTest {
     void itGetsItsShareBackOnlyAMinuteAfterItIsWellAlsoFromAnotherLeader() {
         Runnable cure = slowDown("processor");
         scene.feed(10);
-        scene.cluster.leaders().getFirst().kill();
+        var killed = scene.cluster.leaders().getFirst();
+        killed.kill();
         scene.feed(80, 100);
         assertThat(view().bins()).isZero();
 
@@ -83,7 +134,7 @@ class DemotionTest {
         assertThat(view().bins()).isZero();
         scene.feed(40, 20);
         assertThat(view().bins()).isPositive();
-        assertThat(status().problems()).isEmpty();
+        assertThat(status().problems()).containsExactly("no worker reaches the coordinator at " + killed.machine());
     }
 
     @Test

@@ -370,6 +370,9 @@ public final class Leader {
     private void everySecond() {
         loads.calibrate(roster);
         delays.forgetOld();
+        demotions.noteInput(roster.responsive().stream()
+                .flatMap(member -> loads.last(member).stream())
+                .anyMatch(load -> load.eventsPerSecond() > 0));
         demotions.reviewTrials();
         int movingSteps = mover.takeStirred();
         budget.adjust(history.sample(movingSteps), movingSteps > 0);

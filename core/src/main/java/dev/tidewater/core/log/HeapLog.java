@@ -1,7 +1,8 @@
 package dev.tidewater.core.log;
 
-import dev.tidewater.api.Headers;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidewater.api.Headers;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /// A log in memory, for writers that run to no effect. It acknowledges at once, and fences nobody.
 public final class HeapLog implements Log {
-    private record Stored(long offset, long timestampMs, Slice key, Slice value, List<Header> given) implements LogRecord {
+    private record Stored(long offset, long timestampMs, Slice key, Slice value, List<Header> given)
+            implements LogRecord {
         @Override
         public Headers headers() {
             Headers.Builder all = new Headers.Builder();

@@ -55,7 +55,9 @@ public sealed interface WorkerMessage {
     }
 
     /// How far the writer has got. From the fifth format on, it goes to the leader as often as a heartbeat is due.
-    record Headway(long writer, List<Reached> lanes, Bottleneck bottleneck) implements WorkerMessage {}
+    ///
+    /// @param pauseMs the longest that its thread has been kept from running since the last report
+    record Headway(long writer, List<Reached> lanes, Bottleneck bottleneck, long pauseMs) implements WorkerMessage {}
 
     /// Times of one lane. They follow from its records, so two writers' can be compared whatever their clocks say.
     ///

@@ -1,23 +1,12 @@
 package dev.tidewater.core.migration;
 
-import dev.tidewater.core.log.HeapLog;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.tidewater.api.Headers;
 import dev.tidewater.core.log.Appender;
-import dev.tidewater.core.log.Header;
+import dev.tidewater.core.log.HeapLog;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.log.Slice;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// Lets a writer run one lane without changing anything. It reads the real input, but its ledger is in memory, and

@@ -10,6 +10,11 @@ public interface Clock {
         return nowNs();
     }
 
+    /// The processor time that the calling thread has used. It costs a system call.
+    default long threadNs() {
+        return nowNs();
+    }
+
     /// Since the epoch. It may step either way.
     long wallMs();
 

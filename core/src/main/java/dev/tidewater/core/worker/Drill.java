@@ -102,7 +102,8 @@ public final class Drill implements Clock {
     }
 
     /// Returns whether all went as planned, which takes a disk that works.
-    /// The states are those of the writers 1 and 2, on a store that is otherwise unused, and with this as their clock.
+    ///
+    /// The states are of the writers 1 and 2. They have an empty store, and this as their clock.
     public boolean run(StateBackend first, StateBackend second) {
         record(new LedgerRecord.Term(TERM));
         record(new LedgerRecord.FormatRaised(Formats.NEWEST));

@@ -37,12 +37,19 @@ final class LoneWorker {
     private LoneWorker() {}
 
     static Worker start(
-            Writer writer, Layout layout, VersionLoader versions, LaneId lane, Log log, StateBackend state, Clock clock) {
+            Writer writer,
+            Layout layout,
+            VersionLoader versions,
+            LaneId lane,
+            Log log,
+            StateBackend state,
+            Clock clock) {
         long term = LedgerRecord.NO_TERM;
         Queue<CoordinatorMessage> messages = new ArrayDeque<>();
         messages.add(
                 new CoordinatorMessage.Directions(term, List.of(lane), false, 0, 0, 0, null, null, null, null, null));
         Link link = new OneWayLink(messages);
-        return new Worker(writer, Site.UNKNOWN, true, layout, versions, WorkerSettings.DEFAULT, log, state, link, clock);
+        return new Worker(
+                writer, Site.UNKNOWN, true, layout, versions, WorkerSettings.DEFAULT, log, state, link, clock);
     }
 }

@@ -162,11 +162,8 @@ public final class MemoryLog implements Log {
 
             @Override
             public void preview(int limit, Consumer<LogRecord> visitor) {
-                records.stream()
-                        .limit(hidden.getOrDefault(partition, Integer.MAX_VALUE))
-                        .skip(next)
-                        .limit(limit)
-                        .forEach(visitor);
+                int end = Math.min(records.size(), hidden.getOrDefault(partition, Integer.MAX_VALUE));
+                records.subList(Math.min(next, end), end).stream().limit(limit).forEach(visitor);
             }
 
             @Override

@@ -8,6 +8,8 @@ import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.worker.context.WorkerSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReportedHeadwayTest {
     private static final int KEYS = 10_000;
@@ -32,6 +34,19 @@ class ReportedHeadwayTest {
 
         assertThat(rig.values("rings")).hasSizeLessThan(KEYS);
         assertThat(rig.leader.headway.getLast().ownedMs()).isEqualTo(CLOSING_MS + 400);
+    }
+
+    /// Only an owner has some kinds of upkeep, and their long cycles say nothing about its machine.
+    @ParameterizedTest
+    @CsvSource({"0, 0", "2, 10", "36, 40"})
+    void longCyclesArePausesOnlyAsFarAsTheThreadDidNotRun(long offMsPerCycle, long pauseMs) {
+        rig.work();
+        for (int cycle = 0; cycle < 20; cycle++) {
+            rig.time.nowMs += 40;
+            rig.time.offMs += offMsPerCycle;
+            rig.worker.doWork();
+        }
+        assertThat(rig.leader.pausesMs.getLast()).isEqualTo(pauseMs);
     }
 
     private static final class Ringing extends EchoAndRing {

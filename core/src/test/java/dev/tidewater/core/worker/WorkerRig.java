@@ -106,7 +106,11 @@ public final class WorkerRig {
 
     /// Has it only stand by for the bins that it follows, apart from these.
     public void await(BinSet bins) {
-        List<CoordinatorMessage.Roles> roles = List.of(new CoordinatorMessage.Roles(LANE, bins, BinSet.EMPTY));
+        setRoles(bins, BinSet.EMPTY);
+    }
+
+    public void setRoles(BinSet awaited, BinSet covered) {
+        List<CoordinatorMessage.Roles> roles = List.of(new CoordinatorMessage.Roles(LANE, awaited, covered));
         leader.messages.add(
                 new CoordinatorMessage.Directions(1, List.of(LANE), false, 0, 0, 0, null, null, roles, null, null));
     }
@@ -162,6 +166,13 @@ public final class WorkerRig {
     public static final class Time implements Clock {
         public long nowMs;
         public long wallMs;
+        /// For so much of that time, the thread has not had the processor.
+        long offMs;
+
+        @Override
+        public long threadNs() {
+            return (nowMs - offMs) * 1_000_000;
+        }
 
         @Override
         public long nowNs() {
@@ -178,6 +189,7 @@ public final class WorkerRig {
         final Queue<CoordinatorMessage> messages = new ArrayDeque<>();
         public final List<WorkerMessage.Heartbeat> heartbeats = new ArrayList<>();
         final List<WorkerMessage.Reached> headway = new ArrayList<>();
+        final List<Long> pausesMs = new ArrayList<>();
         final List<WorkerMessage.Load> loads = new ArrayList<>();
         final List<WorkerMessage.KeyState> keyStates = new ArrayList<>();
         final List<WorkerMessage.Frontier> frontiers = new ArrayList<>();
@@ -199,6 +211,7 @@ public final class WorkerRig {
                 loads.add(load);
             } else if (message instanceof WorkerMessage.Headway report) {
                 headway.addAll(report.lanes());
+                pausesMs.add(report.pauseMs());
             }
         }
 
@@ -225,6 +238,7 @@ public final class WorkerRig {
         public CheckpointId newest = CheckpointId.ORIGIN;
         public double stretch = 1;
         public long missingBytes;
+        public long extraBytes;
         /// Is asked for every bin.
         BooleanSupplier needsRoom = () -> false;
 
@@ -238,6 +252,11 @@ public final class WorkerRig {
                 @Override
                 public long missingBytes() {
                     return missingBytes;
+                }
+
+                @Override
+                public long sizeBytes() {
+                    return super.sizeBytes() + extraBytes;
                 }
 
                 @Override

@@ -1,8 +1,8 @@
 package dev.tidewater.node.worker;
 
-import dev.tidewater.state.Backend;
 import dev.tidewater.core.worker.Drill;
 import dev.tidewater.node.local.Directory;
+import dev.tidewater.state.Backend;
 import dev.tidewater.state.StateHost;
 import dev.tidewater.state.disk.DirectoryDisk;
 import dev.tidewater.state.format.Sizes;
@@ -60,8 +60,9 @@ public final class DrillGround {
         Chores chores = new Chores(new ArrayDeque<>());
         Drill drill = new Drill(chores);
         DirectoryDisk disk = new DirectoryDisk(folder.resolve("cache"), Long.MAX_VALUE);
-        try (CheckpointStore store = CheckpointStore.open(folder.resolve("store").toUri().toString());
- StateHost host = new StateHost("drill", disk, store, MEMORY_BYTES, chores, drill, Sizes.DEFAULT, 0);
+        try (CheckpointStore store =
+                        CheckpointStore.open(folder.resolve("store").toUri().toString());
+                StateHost host = new StateHost("drill", disk, store, MEMORY_BYTES, chores, drill, Sizes.DEFAULT, 0);
                 Backend first = host.backend(1, () -> {});
                 Backend second = host.backend(2, () -> {})) {
             return drill.run(first, second);

@@ -12,6 +12,7 @@ import dev.tidewater.sim.log.SimLog;
 import dev.tidewater.sim.world.Actor;
 import dev.tidewater.sim.world.Scheduler;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -171,6 +172,15 @@ public final class WriterThread implements Link {
         if (leader != null) {
             cluster.send(this, leader, message);
         }
+    }
+
+    /// Only the end of a process closes a link at once.
+    @Override
+    public List<String> unreached() {
+        return cluster.coordinators().stream()
+                .filter(coordinator -> !coordinator.isRunning())
+                .map(coordinator -> coordinator.machine().name())
+                .toList();
     }
 
     @Override

@@ -21,6 +21,7 @@ public final class Actor {
     private LongSupplier dutyCycle = () -> LONGEST_SLEEP_NS;
     private long wakeNs = NEVER;
     private long busyUntilNs;
+    private long ranNs;
     private int cyclesWithoutRest;
     private boolean stopped;
 
@@ -84,6 +85,7 @@ public final class Actor {
             return;
         }
         scheduler.setSlowdown(machine.slowdown());
+        machine.onRunning(ranNs);
         for (Runnable action; (action = inbox.poll()) != null; ) {
             action.run();
         }
@@ -93,6 +95,7 @@ public final class Actor {
             throw new Violation(Actor.class, "a thread of " + machine + " spins");
         }
         if (scheduler.spentNs() > 0) {
+            ranNs = machine.threadNs();
             busyUntilNs = scheduler.nowNs() + scheduler.spentNs();
             wakeNs = NEVER;
         }

@@ -18,6 +18,7 @@ public final class Machine implements Clock {
     private boolean paused;
     private boolean throttled;
     private long slowdown = 1;
+    private long ranNs;
     private boolean suspended;
     private long suspendedAtNs;
     /// The time that each clock has missed in suspensions.
@@ -43,6 +44,16 @@ public final class Machine implements Clock {
     @Override
     public long nowNs() {
         return bootNs + scheduler.nowNs() + scheduler.spentNs() - missedNs;
+    }
+
+    /// A thread that has so far used this much processor time begins a step.
+    void onRunning(long threadNs) {
+        ranNs = threadNs;
+    }
+
+    @Override
+    public long threadNs() {
+        return ranNs + scheduler.spentNs() / slowdown;
     }
 
     @Override
@@ -76,6 +87,11 @@ public final class Machine implements Clock {
     /// Like SIGSTOP. What the process has sent still arrives, and what is sent to it waits.
     public void pause() {
         paused = true;
+    }
+
+    /// Holds up the process's event loops, while its heartbeats are still repeated.
+    public void stall(long durationNs) {
+        actors.forEach(actor -> actor.post(() -> scheduler.spend(durationNs)));
     }
 
     /// Lets the process run for only 5 ms in each period, until the result is run.

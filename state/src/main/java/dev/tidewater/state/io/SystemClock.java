@@ -2,9 +2,13 @@ package dev.tidewater.state.io;
 
 import dev.tidewater.api.guard.Guard;
 import dev.tidewater.core.model.Clock;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 
 /// The machine's clocks. Its monotonic time starts near zero, as it does in the simulator.
 public final class SystemClock implements Clock {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
     private final long originNs = System.nanoTime();
 
     @Override
@@ -15,6 +19,11 @@ public final class SystemClock implements Clock {
     @Override
     public long recentNs() {
         return Guard.lastLookNs() - originNs;
+    }
+
+    @Override
+    public long threadNs() {
+        return THREADS.getCurrentThreadCpuTime();
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.tidewater.core.coordinator.cluster.ClusterRecord;
 import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.load.Delays;
+import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.model.BinSet;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +39,9 @@ public final class Demotions {
     private static final int MOST_TRIALS = 30;
     /// One worker in so many may be demoted within the time of a first trial, and at least one.
     private static final int WORKERS_PER_DEMOTION = 50;
+
+    /// An owner gets a further millisecond for so many bins. A healthy one releases three times as many.
+    private static final int RELEASES_PER_MS = 10;
 
     private static final long FORGIVE_MS = 3_600_000;
 
@@ -75,6 +80,11 @@ public final class Demotions {
 
     private final Map<Member, Handover> handovers = new LinkedHashMap<>();
 
+    /// For each writer whose code is cold, how long the job has had no input since it came.
+    private Map<Member, Long> idleMs = Map.of();
+
+    private long inputNotedMs;
+
     public Demotions(
             CoordinatorContext context, Delays delays, Function<LaneId, Lane> lanes, Consumer<String> onReinstated) {
         this.ledger = context.ledger();
@@ -82,6 +92,7 @@ public final class Demotions {
         this.lanes = lanes;
         this.onReinstated = onReinstated;
         this.clock = context.clock();
+        this.inputNotedMs = clock.nowMs();
         this.slowness = new Slowness(roster, delays, lanes, clock);
         this.firstTrialMs = TRIAL_SILENCES * context.settings().silenceMs();
         roster.demoted().putAll(ledger.state().demoted());
@@ -91,7 +102,7 @@ public final class Demotions {
     /// Judges a writer that has just reported its headway.
     public void onHeadway(long writer) {
         Member owner = roster.find(writer);
-        if (owner != null && !owner.isDoomed() && !roster.isStarting(owner) && !handovers.containsKey(owner)) {
+        if (owner != null && !owner.isDoomed() && !isCold(owner) && !handovers.containsKey(owner)) {
             slowness.judge(owner)
                     .filter(_ -> roster.isDemoted(owner) || mayDemoteAnother())
                     .ifPresent(finding -> {
@@ -100,6 +111,20 @@ public final class Demotions {
                         var _ = assign(owner, finding);
                     });
         }
+    }
+
+    /// Code warms up by running, so a process that has had no input is as slow at first as one that has just started.
+    private boolean isCold(Member member) {
+        return roster.isStarting(member, idleMs.getOrDefault(member, 0L));
+    }
+
+    /// Takes in whether the job has had input since the last call.
+    public void noteInput(boolean hasHadAny) {
+        long addedMs = hasHadAny ? 0 : clock.nowMs() - inputNotedMs;
+        inputNotedMs = clock.nowMs();
+        idleMs = roster.latest().stream()
+                .filter(this::isCold)
+                .collect(Collectors.toMap(member -> member, member -> idleMs.getOrDefault(member, 0L) + addedMs));
     }
 
     /// Takes in a writer's first heartbeat.
@@ -151,7 +176,9 @@ public final class Demotions {
             if (!assign(owner, handover.finding)) {
                 return false;
             }
-            handover.deadlineMs = clock.nowMs() + roster.silenceLimitMs() / handover.finding.degree().releaseParts;
+            handover.deadlineMs = clock.nowMs()
+                    + roster.silenceLimitMs() / handover.finding.degree().releaseParts
+                    + owner.count(LaneShare::head) / RELEASES_PER_MS;
         }
         boolean hasReleased = owner.holdings().values().stream()
                 .allMatch(share -> share.newest().containsAll(share.head()));

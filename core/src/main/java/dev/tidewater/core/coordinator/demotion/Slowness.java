@@ -11,6 +11,7 @@ import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,15 +28,18 @@ import java.util.stream.Gatherers;
 final class Slowness {
     /// How many times its peers' delay a slow writer has.
     private static final int SLOWER = 4;
-    /// It has that in so many spans of reports in a row, which one pause does not bring about.
-    private static final int SPANS = 3;
     /// A peer that has not reported for so long may be held up itself.
     private static final long FRESH_MS = 400;
 
     /// A great delay is acted on sooner than a small one.
     enum Degree {
-        GRAVE(1, 5, 5),
-        MILD(4, 30, 3);
+        GRAVE(3, 1, 5, 5),
+        MILD(3, 4, 30, 3),
+        /// It keeps up on average, but its thread is stopped again and again. The delay is the longest such pause.
+        STUTTERING(5, 1, 75, 3);
+
+        /// It has the delay in so many spans of reports in a row.
+        private final int spans;
 
         private final int reportsPerSpan;
         /// A delay counts from one part in so many of the silence that gets a writer evicted.
@@ -43,10 +47,19 @@ final class Slowness {
         /// Likewise for how long the owner may take to release its bins.
         final int releaseParts;
 
-        Degree(int reportsPerSpan, int delayParts, int releaseParts) {
+        Degree(int spans, int reportsPerSpan, int delayParts, int releaseParts) {
+            this.spans = spans;
             this.reportsPerSpan = reportsPerSpan;
             this.delayParts = delayParts;
             this.releaseParts = releaseParts;
+        }
+
+        private long ownedMs(Sample report) {
+            return this == STUTTERING ? report.pauseMs() : report.ownedMs();
+        }
+
+        private long worstMs(Sample report) {
+            return this == STUTTERING ? report.pauseMs() : report.worstMs();
         }
     }
 
@@ -70,19 +83,30 @@ final class Slowness {
         // A few reports cannot tell a bad link from one fetch that a broker has kept waiting.
         return judge(owner, Degree.GRAVE)
                 .filter(_ -> Delays.bottleneck(reports(owner, Degree.GRAVE)) != Bottleneck.NETWORK)
-                .or(() -> judge(owner, Degree.MILD));
+                .or(() -> judge(owner, Degree.MILD))
+                .or(() -> judge(owner, Degree.STUTTERING))
+                .filter(_ -> !isBackFromOneStall(owner));
+    }
+
+    /// A writer that has stood still only once gets as long again to begin catching up.
+    private boolean isBackFromOneStall(Member owner) {
+        List<Long> gapsMs = delays.gapsMs(owner);
+        long stallMs = Collections.max(gapsMs);
+        long sinceMs = gapsMs.stream().takeWhile(gapMs -> gapMs < stallMs).reduce(0L, Long::sum);
+        return sinceMs < stallMs
+                && gapsMs.stream().filter(gapMs -> gapMs > stallMs / SLOWER).count() == 1;
     }
 
     private Optional<Finding> judge(Member owner, Degree degree) {
-        List<Long> spans = spans(owner, degree, Sample::ownedMs);
+        List<Long> spans = spans(owner, degree, degree::ownedMs);
         long delayMs = lastingMs(spans, degree);
-        boolean isCatchingUp = delayMs == 0 || spans.getFirst() < spans.getLast();
+        boolean isCatchingUp = delayMs == 0 || (degree != Degree.STUTTERING && spans.getFirst() < spans.getLast());
         if (isCatchingUp) {
             return Optional.empty();
         }
         Set<Member> successors =
-                successors(owner, standby -> worstMs(standby, degree, Sample::worstMs) < delayMs / SLOWER);
-        if (successors.isEmpty() || peersMs(owner, degree, Sample::ownedMs) >= delayMs / SLOWER) {
+                successors(owner, standby -> worstMs(standby, degree, degree::worstMs) < delayMs / SLOWER);
+        if (successors.isEmpty() || peersMs(owner, degree, degree::ownedMs) >= delayMs / SLOWER) {
             return Optional.empty();
         }
         String reason = "%s, and its bins were %d ms behind while their standbys kept up"
@@ -111,11 +135,16 @@ final class Slowness {
 
     /// Whether a writer follows its bins far later than most others follow theirs.
     boolean trails(Member follower) {
-        long delayMs = follower.heartbeat().followed().stream()
+        long coldMs = follower.heartbeat().followed().stream()
                 .mapToLong(WorkerMessage.Followed::standbyBehindMs)
                 .filter(behindMs -> behindMs > WorkerMessage.Followed.WARM_MS)
-                .reduce(lastingMs(spans(follower, Degree.MILD, Sample::worstMs), Degree.MILD), Math::max);
-        return delayMs > 0 && peersMs(follower, Degree.MILD, Sample::worstMs) < delayMs / SLOWER;
+                .reduce(0, Math::max);
+        return trails(follower, Degree.MILD, coldMs) || trails(follower, Degree.STUTTERING, 0);
+    }
+
+    private boolean trails(Member follower, Degree degree, long leastMs) {
+        long delayMs = Math.max(leastMs, lastingMs(spans(follower, degree, degree::worstMs), degree));
+        return delayMs > 0 && peersMs(follower, degree, degree::worstMs) < delayMs / SLOWER;
     }
 
     /// The delay that all spans have, or 0 if that is too small to count.
@@ -154,7 +183,7 @@ final class Slowness {
     }
 
     private List<Sample> reports(Member member, Degree degree) {
-        List<Sample> last = delays.last(member, SPANS * degree.reportsPerSpan);
+        List<Sample> last = delays.last(member, degree.spans * degree.reportsPerSpan);
         return last.isEmpty() || clock.nowMs() - last.getFirst().heardMs() > FRESH_MS ? List.of() : last;
     }
 }

@@ -11,6 +11,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /// How late each writer's work has lately been, beside the other readers of its lanes.
@@ -22,7 +23,7 @@ public final class Delays {
     public static final int KEPT_REPORTS = 50;
 
     /// One report's worst delays, of the bins that the writer owns and of those that it follows.
-    public record Sample(long heardMs, long ownedMs, long followedMs, Bottleneck bottleneck) {
+    public record Sample(long heardMs, long ownedMs, long followedMs, long pauseMs, Bottleneck bottleneck) {
         public long worstMs() {
             return Math.max(ownedMs, followedMs);
         }
@@ -51,7 +52,7 @@ public final class Delays {
             followedMs = Math.max(followedMs, lane.delayMs(reached.followedMs(), nowMs));
         }
         Deque<Sample> own = samples.computeIfAbsent(report.writer(), _ -> new ArrayDeque<>());
-        own.addFirst(new Sample(nowMs, ownedMs, followedMs, report.bottleneck()));
+        own.addFirst(new Sample(nowMs, ownedMs, followedMs, report.pauseMs(), report.bottleneck()));
         if (own.size() > KEPT_REPORTS) {
             own.removeLast();
         }
@@ -74,6 +75,14 @@ public final class Delays {
         return own == null || own.size() < reports
                 ? List.of()
                 : own.stream().limit(reports).toList();
+    }
+
+    /// The times between a writer's reports, newest first.
+    public List<Long> gapsMs(Member member) {
+        return samples.getOrDefault(member.id(), new ArrayDeque<>()).stream()
+                .gather(Gatherers.windowSliding(2))
+                .map(pair -> pair.getFirst().heardMs() - pair.getLast().heardMs())
+                .toList();
     }
 
     /// What a writer waited for in most of some reports.

@@ -14,6 +14,7 @@ import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Layout;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// Decides when to claim a term. Safety never rests on it: the ledgers ignore a deposed leader.
@@ -98,11 +99,25 @@ public final class Election {
             return maybePulse(nowMs);
         }
         long quietMs = nowMs - lifeMs;
-        if (claimed <= term && (vacant || (quietMs > timeoutMs && quietMs > excusedMs()))) {
+        if (claimed <= term && (vacant || (isLeaderMissed(quietMs) && quietMs > excusedMs()))) {
             claimAfter(term);
             return true;
         }
         return false;
+    }
+
+    /// A leader whose process has ended closes its links, and the writers tell of that within a heartbeat. Its last
+    /// pulse may be read after theirs.
+    private boolean isLeaderMissed(long quietMs) {
+        if (quietMs > timeoutMs || quietMs <= 2 * PULSE_MS) {
+            return quietMs > timeoutMs;
+        }
+        List<Member> heard = roster.responsive();
+        return 2
+                        * heard.stream()
+                                .filter(writer -> writer.hasLostLinkSince(lifeMs - PULSE_MS))
+                                .count()
+                > heard.size();
     }
 
     /// For how long the log may be the reason that no pulse comes. A quota holds the leader's back too, and would do

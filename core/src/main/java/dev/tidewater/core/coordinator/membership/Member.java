@@ -58,6 +58,8 @@ public final class Member {
     private boolean isLeftOver;
     private long shunnedUntilMs;
 
+    private long lostLinkMs = NEVER;
+
     Member(Writer writer) {
         heartbeat = unheard(writer);
     }
@@ -107,6 +109,11 @@ public final class Member {
 
     public Heartbeat heartbeat() {
         return heartbeat;
+    }
+
+    /// Whether its link to some coordinator has broken since a time, and not all of its links are back.
+    boolean hasLostLinkSince(long sinceMs) {
+        return lostLinkMs >= sinceMs;
     }
 
     public long firstHeardMs() {
@@ -186,6 +193,11 @@ public final class Member {
     }
 
     void onHeartbeat(Heartbeat latest, long nowMs) {
+        if (latest.unreached().isEmpty()) {
+            lostLinkMs = NEVER;
+        } else if (firstHeardMs != NEVER && !heartbeat.unreached().containsAll(latest.unreached())) {
+            lostLinkMs = nowMs;
+        }
         heartbeat = latest;
         if (firstHeardMs == NEVER) {
             firstHeardMs = nowMs;

@@ -125,7 +125,13 @@ public final class Roster {
 
     /// Whether its process has only just started.
     public boolean isStarting(Member member) {
-        return member.heartbeat().first() && clock.nowMs() - member.firstHeardMs() < STARTING_SILENCES * silenceMs;
+        return isStarting(member, 0);
+    }
+
+    /// The same, if so much of its life does not count.
+    public boolean isStarting(Member member, long idleMs) {
+        return member.heartbeat().first()
+                && clock.nowMs() - member.firstHeardMs() - idleMs < STARTING_SILENCES * silenceMs;
     }
 
     /// Finds or adds a writer.

@@ -53,6 +53,11 @@ public final class Checkpointer {
     private static final int BACKLOG_STRETCH = 2;
     /// With a warm standby, a checkpoint is for the loss of both copies. Their takers replay at most so many events.
     private static final long MOST_REPLAYED_EVENTS = 2_000_000;
+
+    /// Bins that cost less to store than to replay are taken sooner, but not for fewer events than this.
+    private static final long LEAST_REPLAYED_EVENTS = 100_000;
+    private static final int SAMPLED_BINS = 256;
+
     /// A ledger forgets decisions to reject only at checkpoints.
     private static final int MOST_REJECTIONS = 2_048;
 
@@ -205,6 +210,7 @@ public final class Checkpointer {
         // The leader learns from a checkpoint of a term that the ledgers have lost.
         boolean isTermUnknown = cursor.term() > ledger.term();
         long presentMs = context.presentMs();
+        double mostEvents = mostReplayedEvents(cursor);
         return bin -> {
             Checkpoint current = ledger.status(bin).current();
             if (!covered.contains(bin)
@@ -215,9 +221,25 @@ public final class Checkpointer {
             }
             double events = (cursor.position() - current.offset()) * share;
             double ageMs = Math.abs(presentMs - current.takenMs());
-            return Math.max(
-                    events / MOST_REPLAYED_EVENTS, ageMs / context.settings().rareCheckpointMs());
+            return Math.max(events / mostEvents, ageMs / context.settings().rareCheckpointMs());
         };
+    }
+
+    /// It judges the size of a cursor's bins by an even sample, and only once that matters.
+    private double mostReplayedEvents(Cursor cursor) {
+        if (ledger.groups().stream()
+                .allMatch(group -> cursor.position() - group.status().current().offset() < LEAST_REPLAYED_EVENTS)) {
+            return MOST_REPLAYED_EVENTS;
+        }
+        int[] bins = cursor.sending().toArray();
+        int stride = Math.ceilDiv(bins.length, SAMPLED_BINS);
+        long bytes = 0;
+        for (int i = 0; i < bins.length; i += stride) {
+            Holding.Copy copy =
+                    requireNonNull(requireNonNull(cursor.member(bins[i])).copy());
+            bytes += stride * copy.bin.cells().sizeBytes();
+        }
+        return Math.clamp(bytes / Holding.BYTES_PER_RECORD, LEAST_REPLAYED_EVENTS, MOST_REPLAYED_EVENTS);
     }
 
     private boolean isAwaitedBySavepoint(Checkpoint current) {

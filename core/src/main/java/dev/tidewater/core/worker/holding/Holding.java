@@ -21,7 +21,7 @@ public final class Holding implements Consumer<Output> {
     /// So much of a lane's time is not worth a load to skip.
     public static final long SHORT_REPLAY_MS = 15_000;
     /// Loading so much of a bin costs about what passing one record of its lane does.
-    private static final int BYTES_PER_RECORD = 256;
+    public static final int BYTES_PER_RECORD = 256;
 
     /// The bin's state, with the cursor that moves it on and the checkpoint that it builds on.
     public static final class Copy {

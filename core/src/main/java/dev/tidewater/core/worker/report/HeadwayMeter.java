@@ -28,10 +28,18 @@ public final class HeadwayMeter {
     private long diskNs;
     private long idleNs;
     private long oversleptNs;
+    private long threadNs;
+    private long cycleNs;
+
+    /// The longest time between the starts of two duty cycles, apart from the sleep that the thread had asked for.
+    private long longestGapNs;
 
     public HeadwayMeter(WriterContext context) {
         this.context = context;
         this.reportedNs = context.clock().nowNs();
+        this.cycleNs = reportedNs;
+        this.sleptAtNs = reportedNs;
+        this.threadNs = context.clock().threadNs();
     }
 
     public void onSleep(long longestNs, List<LaneWorker> lanes) {
@@ -53,9 +61,11 @@ public final class HeadwayMeter {
     }
 
     public void onCycle() {
+        long nowNs = context.clock().nowNs();
+        long sleptNs = Math.min(nowNs - sleptAtNs, allowedNs);
+        longestGapNs = Math.max(longestGapNs, nowNs - cycleNs - sleptNs);
+        cycleNs = nowNs;
         if (allowedNs > 0) {
-            long nowNs = context.clock().nowNs();
-            long sleptNs = Math.min(nowNs - sleptAtNs, allowedNs);
             oversleptNs += nowNs - sleptAtNs - sleptNs;
             diskNs += awaitsDisk ? sleptNs : 0;
             idleNs += awaitsDisk ? 0 : sleptNs;
@@ -64,13 +74,15 @@ public final class HeadwayMeter {
     }
 
     public WorkerMessage.Headway take(List<LaneWorker> lanes) {
+        long pauseMs = takePauseMs();
         return new WorkerMessage.Headway(
                 context.writer().id(),
                 lanes.stream()
                         .filter(lane -> lane.stage.kind() != Stage.Kind.BRIDGE)
                         .map(this::reached)
                         .toList(),
-                takeBottleneck());
+                takeBottleneck(),
+                pauseMs);
     }
 
     private WorkerMessage.Reached reached(LaneWorker lane) {
@@ -99,6 +111,16 @@ public final class HeadwayMeter {
         return cursors.map(cursor -> cursor.isDeferring() ? cursor.timeMs() : cursor.frontierMs())
                 .min(Long::compare)
                 .orElse(null);
+    }
+
+    /// A long duty cycle is a pause only as far as the thread did not use the processor in that time.
+    private long takePauseMs() {
+        long awakeNs = context.clock().nowNs() - reportedNs - diskNs - idleNs - oversleptNs;
+        long ranNs = context.clock().threadNs() - threadNs;
+        long pauseNs = Math.min(longestGapNs, oversleptNs + Math.max(0, awakeNs - ranNs));
+        threadNs += ranNs;
+        longestGapNs = 0;
+        return pauseNs / 1_000_000;
     }
 
     /// A thread that hardly sleeps, or is not woken in time, lacks the processor.

@@ -1,0 +1,28 @@
+package dev.tidewater.core.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.model.BinSet;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RareCheckpointsTest {
+    /// After the loss of both copies, all input since the checkpoint is replayed.
+    @ParameterizedTest
+    @CsvSource({"0, 50000, 0", "25, 120000, 1", "500, 120000, 0"})
+    void aBinWithAStandbyIsTakenEarlyIfItIsSmallAndBusy(long megabytes, int events, int checkpoints) {
+        WorkerRig rig = new WorkerRig(new Echo());
+        rig.state.extraBytes = megabytes << 20;
+        rig.assign(1, WorkerRig.SELF, Tenure.AT_ONCE);
+        rig.setRoles(BinSet.EMPTY, WorkerRig.BIN);
+        for (int second = 1; second <= 20; second++) {
+            rig.append(second * 1_000L, events / 20);
+            rig.pass(1_000);
+        }
+        rig.pass(10_000);
+
+        assertThat(rig.values("out")).hasSize(events);
+        assertThat(rig.state.checkpoints).isEqualTo(checkpoints);
+    }
+}
