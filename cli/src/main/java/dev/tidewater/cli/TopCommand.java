@@ -52,8 +52,7 @@ final class TopCommand extends ClusterAction {
     }
 
     private static String inWords(TopView.Wait wait) {
-        String cause = wait.topic() == null ? wait.cause().text() : "the stage of " + wait.topic();
-        return "%s (%s of the time, on %s)".formatted(cause, PlanText.percent(wait.share()), wait.worker());
+        return "%s (%s of the time, on %s)".formatted(wait.text(), PlanText.percent(wait.share()), wait.worker());
     }
 
     private static String operators(TopView top) {

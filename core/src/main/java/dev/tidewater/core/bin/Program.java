@@ -350,7 +350,12 @@ final class Program {
         if (step.failure != null) {
             throw step.failure;
         }
-        return thrown == null ? values : Map.of("error", new Failure(Failure.Kind.CERTAIN, thrown).reason());
+        return thrown == null
+                ? values
+                : Map.of(
+                        "error",
+                        "This stage cannot read the key or its state. Each stage has keys of its own kind. "
+                                + new Failure(Failure.Kind.CERTAIN, thrown).reason());
     }
 
     private @Nullable String guarded(Runnable work) {

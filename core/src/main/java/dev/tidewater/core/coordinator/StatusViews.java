@@ -175,6 +175,11 @@ final class StatusViews {
                 .count();
     }
 
+    private boolean hasUnstartedBins(Member member) {
+        return lanes.stream()
+                .anyMatch(lane -> !member.holding(lane.id()).head().stream().allMatch(lane.ledger()::hasCut));
+    }
+
     private WorkerView worker(String name, List<Member> writers) {
         List<Member> alive = writers.stream().filter(roster::isAlive).toList();
         List<WorkerMessage.Load> last =
@@ -208,6 +213,7 @@ final class StatusViews {
                                         .max()
                                         .orElse(0),
                                 Math::max),
+                alive.stream().anyMatch(member -> !loads.hasReported(member) || hasUnstartedBins(member)),
                 roster.drained().contains(name),
                 alive.stream().anyMatch(member -> member.heartbeat().leaving()),
                 roster.demoted().get(name),

@@ -123,7 +123,11 @@ final class Metrics {
         each(up, "busy_ratio", "Share of the time that its threads work.", WorkerView::busy);
         each(up, "latency_p50_seconds", "Median from log time to acknowledged output.", worker -> worker.p50Us() / 1e6);
         each(up, "latency_p99_seconds", "The same at the 99th percentile.", worker -> worker.p99Us() / 1e6);
-        each(up, "lag_seconds", "How far its slowest bin is behind.", worker -> worker.lagMs() / 1e3);
+        each(
+                up.stream().filter(worker -> !worker.lagUnknown()).toList(),
+                "lag_seconds",
+                "How far its slowest bin is behind.",
+                worker -> worker.lagMs() / 1e3);
         each(all, "copy_limit_bytes_per_second", "How fast pacing lets it copy.", WorkerView::copyBytesPerSecond);
         account(all, "activity_ratio", "activity", "Share of its slowest thread's last second.", Account::spentUs);
         account(all, "longest_stretch_seconds", "activity", "The longest unbroken stretch in it.", Account::longestUs);

@@ -77,6 +77,7 @@ final class ReadOnlyStatus {
                 whole.p50Us(),
                 whole.p99Us(),
                 whole.lagMs(),
+                whole.lagUnknown(),
                 whole.draining(),
                 whole.leaving(),
                 whole.demoted(),

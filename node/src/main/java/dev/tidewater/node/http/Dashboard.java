@@ -21,8 +21,22 @@ public final class Dashboard {
             + " connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
             + " require-trusted-types-for 'script'";
 
-    private static final List<String> SCRIPTS =
-            List.of("main", "api", "commands", "dom", "format", "overview", "chart", "workers", "plans", "lookup");
+    private static final List<String> SCRIPTS = List.of(
+            "main",
+            "api",
+            "commands",
+            "dom",
+            "format",
+            "health",
+            "overview",
+            "chart",
+            "workers",
+            "load",
+            "inputs",
+            "plans",
+            "schedules",
+            "savepoints",
+            "lookup");
 
     private Dashboard() {}
 

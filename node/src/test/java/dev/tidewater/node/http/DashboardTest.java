@@ -5,14 +5,19 @@ import static dev.tidewater.node.http.Browser.POLL;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.core.coordinator.view.SavepointsView;
 import dev.tidewater.core.coordinator.view.ScheduleView;
+import dev.tidewater.core.coordinator.view.StuckView;
 import dev.tidewater.core.plan.Plan;
+import dev.tidewater.core.savepoint.SavepointRun;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Token;
 import dev.tidewater.node.local.Ports;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -154,7 +159,7 @@ class DashboardTest {
         assertThat(colour("worker-100")).isEqualTo(colour("worker-3")).isNotEqualTo(colour("worker-4"));
         assertThat(browser.count("#chart rect.moving")).isEqualTo(2);
         assertThat(browser.count("#chart .takeover")).isEqualTo(1);
-        browser.expect("#exchanges", "5 s behind");
+        browser.expect("#stages", "5 s behind");
         browser.click("[data-worker=worker-100]");
         browser.screenshot(Path.of("target", "dashboard-1000.png"));
 
@@ -175,7 +180,19 @@ class DashboardTest {
         browser.expect("#key-answer", "77", "worker-1");
         browser.click("#rebalance");
 
-        for (String place : new String[] {"#job", "#problems", "#exchanges", "#plan", "#key-answer h3", "#failure"}) {
+        for (String place : new String[] {
+            "#job",
+            "#problems",
+            "#stages",
+            "#sinks",
+            "#hot-keys",
+            "#operators",
+            "#rejects",
+            "#counters",
+            "#plan",
+            "#key-answer h3",
+            "#failure"
+        }) {
             browser.expect(place, markup);
         }
         assertThat(browser.count("#injected")).isZero();
@@ -254,10 +271,10 @@ class DashboardTest {
 
         leader.eventsPerSecond = 0;
         leader.hasProblem = false;
-        browser.expect("#exchanges", "with no input now");
+        browser.expect("#stages", "with no input now");
         leader.running = false;
         browser.expect("#totals", "Lag\nunknown");
-        browser.expect("#exchanges", "5 s behind");
+        browser.expect("#stages", "5 s behind");
     }
 
     @Test
@@ -284,7 +301,7 @@ class DashboardTest {
         leader.gates.put("slow", gate);
         browser.type("#key", "slow", Keys.ENTER);
         browser.type("#key", "er", Keys.ENTER);
-        browser.expect("#key-answer", "slower in stage 0, as it was at");
+        browser.expect("#key-answer", "“slower” in stage 0, as it was at");
 
         gate.complete(null);
         leader.workers = 5;
@@ -330,6 +347,146 @@ class DashboardTest {
         browser.run("document.querySelector('#plan-steps').style.width = '250px'");
         assertThat((Number) browser.run("return document.querySelector('#plan-steps td:last-child').offsetWidth"))
                 .matches(width -> width.intValue() >= 140);
+    }
+
+    @Test
+    void amongFourHundredWorkersThePageNamesTheSlowOneTheHotKeyAndTheRejects() {
+        leader.workers = 400;
+        open();
+
+        browser.expect("#ranking", "worker-1\t", "slow", "worker-391\t95%");
+        browser.expect("#hot-keys", "“fleet”\t20%\t0.500\tworker-3");
+        browser.expect("#hot-bins", "77\t410K/s");
+        browser.expect("#stages", "0: fleet\t2M/s\t2.500", "processor time (40% of the time, on worker-3)");
+        browser.expect("#sinks", "250 ms");
+        browser.expect("#totals", "Rejected\n628");
+        browser.expect("#rejects", "unreadable value\t600", "no key\t28", "fleet.rejects");
+        browser.type("#find", "WORKER-1");
+        browser.expect("#worker-facts", "its disk is slow", "state 70%");
+        browser.type("#find", "x");
+        browser.expect("#no-worker");
+        assertThat(browser.errors()).isEmpty();
+    }
+
+    @Test
+    void thePageIsGreenOnlyWhileAllIsKnownToBeWell() {
+        leader.hasProblem = false;
+        open();
+        browser.expect("#health.warn", "worker-2 down");
+
+        leader.lagUnknown = true;
+        leader.hasFaults = false;
+        browser.expect("#health.warn", "waiting for figures");
+        browser.expect("#totals", "Lag\nunknown");
+
+        leader.eventsPerSecond = 0;
+        leader.lagMs = 60_000;
+        leader.lagUnknown = false;
+        browser.expect("#health.warn", "60 s behind");
+        assertThat(browser.text("#stages")).doesNotContain("no input");
+
+        leader.lagMs = 3;
+        browser.expect("#health.good", "running");
+    }
+
+    @Test
+    void parkedInputsAndSavepointsAreShown() {
+        leader.stuck = List.of(new StuckView(
+                "a1b2",
+                StuckView.State.PARKED,
+                0,
+                77,
+                "<b>",
+                "an event",
+                0,
+                "worker-3",
+                "it loops",
+                0,
+                List.of("Job.run")));
+        leader.savepoints = new SavepointsView(
+                List.of(
+                        new SavepointRun(1, "s3://saved/1", false, SavepointRun.State.WHOLE, 5, 9, 2 << 20, null),
+                        new SavepointRun(2, "s3://saved/2", false, SavepointRun.State.FAILED, 0, 0, 0, "no room")),
+                null,
+                0,
+                0,
+                0);
+        open();
+
+        browser.expect("#health.bad", "1 input parked");
+        browser.expect("#stuck", "a1b2: parked", "“<b>”", "it loops", "Job.run");
+        browser.expect("#savepoints", "s3://saved/1\twhole, 2 MiB", "s3://saved/2\tfailed: no room");
+    }
+
+    @Test
+    void aRebalanceCanStartLaterOrEveryDay() {
+        open();
+        browser.click("#rebalance");
+        browser.expect("#preview-at");
+        browser.run("document.querySelector('#preview-at').value = '2040-01-02T03:04'");
+        browser.type("#preview-start", Keys.ENTER);
+        browser.expect("#plan-state", "running");
+        browser.expect("#plans-title:focus");
+
+        browser.click("#daily summary");
+        browser.run("document.querySelector('#daily-at').value = '02:00'");
+        browser.run("document.querySelector('#daily-zone').value = 'Asia/Tokyo'");
+        browser.click("#daily-add");
+        browser.click("#schedules:not([aria-disabled=true]) button");
+        browser.expect("#plans-title:focus");
+
+        long atMs = LocalDateTime.of(2040, 1, 2, 3, 4)
+                        .atZone(ZoneId.systemDefault())
+                        .toEpochSecond()
+                * 1000;
+        assertThat(leader.commands)
+                .containsExactly(
+                        "rebalance {dryRun=true}",
+                        "plan/apply {preview=p1-4, startAtMs=" + atMs + "}",
+                        "schedule/add {at=02:00, zone=Asia/Tokyo}",
+                        "schedule/remove {at=02:00, zone=Asia/Tokyo}");
+    }
+
+    @Test
+    void onAPhoneNothingIsWiderThanThePageAndATapOrAKeyReadsTheChart() {
+        leader.planState = Plan.State.RUNNING;
+        var _ = browser.driver.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", 390, "height", 800, "deviceScaleFactor", 1, "mobile", false));
+        try {
+            open();
+            browser.type("#key", "k".repeat(300) + " ", Keys.ENTER);
+            browser.expect("#key-answer", "kk ” in stage 0");
+            assertThat(browser.run("""
+                            return [...document.querySelectorAll('html, #plan-steps')]
+                                .map(each => each.scrollWidth - each.clientWidth)
+                            """)).isEqualTo(List.of(0L, 0L));
+
+            browser.run("""
+                    for (const type of ['pointerdown', 'pointerleave']) {
+                      document.querySelector('#chart').dispatchEvent(new PointerEvent(type, {pointerType: 'touch', clientX: 200}));
+                    }
+                    """);
+            String tapped = browser.text("#reading");
+            browser.type("#chart", Keys.LEFT);
+            assertThat(List.of(tapped, browser.text("#reading")))
+                    .doesNotHaveDuplicates()
+                    .allMatch(text -> text.contains("p99"));
+        } finally {
+            var _ = browser.driver.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+        }
+    }
+
+    @Test
+    void theChartOutlastsAChangeOfLeader() {
+        open();
+        browser.expect("#chart .takeover");
+        leader.historySeconds = 5;
+        leader.eventsPerSecond = 0;
+        leader.hasProblem = false;
+        browser.expect("#stages", "with no input now");
+
+        assertThat(browser.count("#chart .takeover")).isOne();
     }
 
     /// Returns once a poll waits for this call.

@@ -1,6 +1,7 @@
 package dev.tidewater.node.http;
 
 import dev.tidewater.core.coordinator.view.BridgeView;
+import dev.tidewater.core.coordinator.view.CountsView;
 import dev.tidewater.core.coordinator.view.KeyView;
 import dev.tidewater.core.coordinator.view.LatencySample;
 import dev.tidewater.core.coordinator.view.MoveView;
@@ -10,6 +11,10 @@ import dev.tidewater.core.coordinator.view.SavepointsView;
 import dev.tidewater.core.coordinator.view.ScheduleView;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.coordinator.view.StatusView.WorkerView;
+import dev.tidewater.core.coordinator.view.StuckView;
+import dev.tidewater.core.coordinator.view.TopView;
+import dev.tidewater.core.message.Account;
+import dev.tidewater.core.message.StageWait;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Step;
@@ -45,6 +50,14 @@ final class ScriptedLeader {
     volatile boolean hasProblem = true;
     volatile boolean running = true;
     volatile double eventsPerSecond = 2e6;
+    volatile int historySeconds = 600;
+    volatile long lagMs = 3;
+    volatile boolean lagUnknown;
+    /// Whether worker-2 is down, and worker-1 slow.
+    volatile boolean hasFaults = true;
+
+    volatile List<StuckView> stuck = List.of();
+    volatile SavepointsView savepoints = SavepointsView.NONE;
     volatile List<ScheduleView> schedules = List.of();
     /// The answers to these calls, or for these keys, are made and then wait for their gate.
     final Map<String, CompletableFuture<Void>> gates = new ConcurrentHashMap<>();
@@ -57,6 +70,7 @@ final class ScriptedLeader {
     List<Route> routes() {
         return List.of(
                 get("status", _ -> status()),
+                get("top", _ -> top()),
                 get("latency", _ -> latency()),
                 get(
                         "plans",
@@ -70,7 +84,14 @@ final class ScriptedLeader {
                 post("drain", this::preview, "worker", "dryRun"),
                 post("undrain", _ -> statusAfter(() -> drained = ""), "worker"),
                 post("autopilot", call -> statusAfter(() -> autopilot = call.need("on", Boolean::valueOf)), "on"),
-                post("plan/apply", this::apply, "id", "preview"),
+                post("plan/apply", this::apply, "id", "preview", "startAtMs"),
+                post(
+                        "schedule/add",
+                        call -> schedules = List.of(new ScheduleView(
+                                call.query().get("at"), call.query().get("zone"), 0)),
+                        "at",
+                        "zone"),
+                post("schedule/remove", _ -> schedules = List.of(), "at", "zone"),
                 post("plan/pause", _ -> become(Plan.State.PAUSED), "id"),
                 post("plan/resume", _ -> become(Plan.State.RUNNING), "id"),
                 post("plan/cancel", _ -> become(Plan.State.CANCELLED), "id"));
@@ -104,17 +125,18 @@ final class ScriptedLeader {
                 new RejectedView(
                         1,
                         List.of(new RejectedView.Input(usersText, usersText, NOW_MS, usersText, List.of(usersText)))),
-                List.of(),
-                List.of(),
+                List.of(new CountsView(
+                        0, usersText, Map.of("unreadable_value", 600L, "no_key", 28L), Map.of(usersText, 5L))),
+                stuck,
                 new StatusView.StoreView(0, 0, 0, 0, null),
                 hasProblem ? List.of("worker-2, lane 0: " + usersText) : List.of(),
                 List.of(),
-                SavepointsView.NONE);
+                savepoints);
     }
 
     private WorkerView worker(int number, double busy) {
         String name = "worker-" + number;
-        boolean alive = number % 400 != 2;
+        boolean alive = number % 400 != 2 || !hasFaults;
         return new WorkerView(
                 name,
                 alive,
@@ -126,19 +148,37 @@ final class ScriptedLeader {
                 busy,
                 4_000,
                 12_000,
-                3,
+                lagMs,
+                lagUnknown,
                 name.equals(drained),
                 false,
-                null,
+                number == 1 && hasFaults ? "its disk is slow" : null,
                 64 << 20,
-                null,
+                new Account(Map.of(Account.Activity.STATE, 700_000L), Map.of(), Map.of(), 0, 0, null, null, null),
                 alive ? null : new StatusView.EvictionView(0, "its link closed"));
+    }
+
+    private TopView top() {
+        return new TopView(
+                List.of(
+                        new TopView.StageLoad(
+                                0,
+                                usersText,
+                                eventsPerSecond,
+                                2.5,
+                                lagMs,
+                                List.of(new TopView.Wait(StageWait.PROCESSOR, 0.4, "worker-3", null))),
+                        new TopView.StageLoad(1, usersText, 40, 0.1, 5_000, List.of())),
+                List.of(new TopView.OperatorLoad(0, usersText, 1.25)),
+                List.of(new TopView.HotKey(0, usersText, false, 77, "worker-3", 4e5, 0.2, 0.5)),
+                List.of(new TopView.HotBin(0, 77, "worker-3", 4.1e5, 1 << 20)),
+                List.of(new TopView.SinkLatency(usersText, 2e6, 5, 250)));
     }
 
     /// Two runs of moves and one takeover in ten minutes.
     private List<LatencySample> latency() {
         Random random = new Random(2);
-        return IntStream.range(0, 600)
+        return IntStream.range(600 - historySeconds, 600)
                 .mapToObj(second -> new LatencySample(
                         NOW_MS - (599 - second) * 1000L,
                         eventsPerSecond,

@@ -127,6 +127,10 @@ public final class Loads {
         return Optional.ofNullable(meters.get(member.id())).filter(meter -> clock.nowMs() - meter.timeMs() <= FRESH_MS);
     }
 
+    public boolean hasReported(Member member) {
+        return meters.containsKey(member.id());
+    }
+
     /// The writer's last second, if it has reported lately.
     public Optional<WorkerMessage.Load> last(Member member) {
         return fresh(member).map(WriterMeter::last);

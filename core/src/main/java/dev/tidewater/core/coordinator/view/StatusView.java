@@ -96,6 +96,7 @@ public record StatusView(
     /// @param followedBins those that it holds as a standby or for a move
     /// @param busy the mean share of the time that its threads work
     /// @param p50Us of its slowest thread, as are `p99Us` and `lagMs`
+    /// @param lagUnknown whether it has yet to report, or to start some of its bins
     /// @param demoted why it is taken to be slow, so that it gets no bins; otherwise null
     /// @param copyBytesPerSecond how fast pacing lets it copy
     /// @param account of its slowest thread's last second, or null if it has not reported one
@@ -112,6 +113,7 @@ public record StatusView(
             long p50Us,
             long p99Us,
             long lagMs,
+            boolean lagUnknown,
             boolean draining,
             boolean leaving,
             @Nullable String demoted,

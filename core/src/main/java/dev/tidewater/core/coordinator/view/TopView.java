@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.view;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tidewater.core.message.StageWait;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,13 @@ public record TopView(
             StageWait cause,
             double share,
             String worker,
-            @Nullable String topic) {}
+            @Nullable String topic) {
+        /// In words that follow "waits for".
+        @JsonProperty
+        public String text() {
+            return topic == null ? cause.text() : "the stage of " + topic;
+        }
+    }
 
     public record OperatorLoad(int stage, String operator, double busy) {}
 

@@ -32,7 +32,9 @@ async function call(method, path, query, signal) {
   const token = sessionStorage.getItem(TOKEN) ?? '';
   if (!/^[!-~]+$/.test(token)) throw new Unauthorized();
   const headers = {Authorization: `Bearer ${token}`};
-  const response = await fetch(`api/${path}?${new URLSearchParams(query)}`, {method, headers, signal});
+  const response = await fetch(`api/${path}?${new URLSearchParams(query)}`, {method, headers, signal}).catch(error => {
+    throw error instanceof TypeError ? new Error(`${location.host} cannot be reached.`) : error;
+  });
   if (response.status === 401) throw new Unauthorized();
   const answer = await response.json();
   if (!response.ok) throw new Error(answer.error);

@@ -8,15 +8,18 @@ const MARGIN = {left: 52, right: 8, top: 8, bottom: 22};
 const LINES = {worst: 'worstP99Us', p50: 'p50Us', p99: 'p99Us'};
 const SAMPLE_MS = 1000;
 const LEAST_SPAN_MS = 60_000;
+const MOST_SPAN_MS = 600_000;
+const ARROW_PIXELS = {ArrowLeft: -4, ArrowRight: 4};
 const TIME_STEPS_MS = [15_000, 30_000, 60_000, 120_000, 300_000];
 const TIME_LABEL_WIDTH = 110;
 
 let samples = [];
 let pointerX = null;
 
+// A new leader has no history, so the page keeps what the former one gave it.
 export function drawChart(latest = samples) {
-  samples = latest;
-  if (samples.length === 0) return;
+  if (latest.length === 0) return;
+  samples = [...samples.filter(({timeMs}) => timeMs < latest[0].timeMs && timeMs > latest.at(-1).timeMs - MOST_SPAN_MS), ...latest];
   const axes = fit($('chart').getBoundingClientRect());
   const pointed = pointerX === null ? null : samples.find(sample => axes.x(sample.timeMs) >= pointerX);
   show($('chart'),
@@ -68,10 +71,12 @@ function moves({top, bottom, x}) {
   return runs.map(({from, to}) => svg('rect', {class: 'moving', x: from, y: top, width: to - from, height: bottom - top}));
 }
 
-// A second without events has no latency, and leaves a gap.
+const isJoined = (before, sample, figure) => before?.[figure] && sample.timeMs - before.timeMs < 2 * SAMPLE_MS;
+
+// A second without events or without a leader has no latency, and leaves a gap.
 const path = (figure, {x, y}) => samples
   .map((sample, index) => sample[figure] === 0 ? ''
-    : `${samples[index - 1]?.[figure] ? 'L' : 'M'}${x(sample.timeMs).toFixed(1)} ${y(sample[figure]).toFixed(1)}h0`)
+    : `${isJoined(samples[index - 1], sample, figure) ? 'L' : 'M'}${x(sample.timeMs).toFixed(1)} ${y(sample[figure]).toFixed(1)}h0`)
   .join('');
 
 const upright = (name, {timeMs}, {top, bottom, x}) =>
@@ -91,5 +96,13 @@ function point(x) {
   drawChart();
 }
 
-$('chart').addEventListener('pointermove', event => point(event.clientX - $('chart').getBoundingClientRect().left));
-$('chart').addEventListener('pointerleave', () => point(null));
+for (const type of ['pointerdown', 'pointermove']) {
+  $('chart').addEventListener(type, event => point(event.clientX - $('chart').getBoundingClientRect().left));
+}
+$('chart').addEventListener('keydown', ({key}) => {
+  const right = Math.floor($('chart').getBoundingClientRect().width) - MARGIN.right;
+  if (key in ARROW_PIXELS) point(Math.max(MARGIN.left, Math.min(right, (pointerX ?? right) + ARROW_PIXELS[key])));
+});
+$('chart').addEventListener('blur', () => point(null));
+// A finger leaves as soon as it is lifted.
+$('chart').addEventListener('pointerleave', ({pointerType}) => pointerType === 'mouse' && point(null));

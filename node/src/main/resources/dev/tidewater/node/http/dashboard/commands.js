@@ -14,7 +14,7 @@ export const epoch = () => changes;
 
 export function showFailure(error) {
   $('failure').hidden = error === null;
-  if (error !== null) show($('failure'), error.message);
+  if (error !== null) show($('failure-text'), error.message);
 }
 
 // Unlike `disabled`, this leaves the focus where it is.
@@ -23,25 +23,27 @@ function setBusy(busy) {
   controls.forEach(control => control.ariaDisabled = busy);
 }
 
+// The control is a button, or holds some. The command is given the one that was pressed.
 export function onCommand(control, command) {
   controls.push(control);
   control.addEventListener('click', async event => {
+    const button = event.target.closest('button');
     event.preventDefault();
-    if (isBusy) return;
+    if (isBusy || !button || event.detail > 1) return;
     setBusy(true);
     showFailure(null);
     changes++;
     const gap = new Promise(resolve => setTimeout(resolve, LEAST_GAP_MS));
     try {
-      await command();
+      await command(button);
     } catch (error) {
       showFailure(error);
     }
     changes++;
     if (control.hidden) control.closest('.heading').querySelector('h3').focus();
-    await gap;
+    if (!$('preview').open) await gap;
     setBusy(false);
   });
 }
 
-$('failure').addEventListener('click', () => showFailure(null));
+$('dismiss').addEventListener('click', () => showFailure(null));

@@ -13,6 +13,8 @@ export const micros = us => millis(us / 1000);
 export const clock = ms => new Date(ms).toLocaleTimeString('en-GB');
 export const moment = ms => new Date(ms).toLocaleTimeString('en-GB', {timeZoneName: 'short'});
 export const date = ms => new Date(ms).toLocaleString('en-GB', {timeZoneName: 'short'});
+export const threads = busy => busy.toFixed(3);
+export const quoted = text => `“${text}”`;
 export const word = constant => constant.toLowerCase().replaceAll('_', ' ');
 
 export function millis(ms) {

@@ -2,7 +2,7 @@
 
 import {get} from './api.js';
 import {$, facts, html, show} from './dom.js';
-import {date, moment} from './format.js';
+import {date, moment, quoted} from './format.js';
 
 let lookups = 0;
 
@@ -18,7 +18,7 @@ async function answer(key, stage) {
   try {
     const found = await get('key', {key, stage});
     return [
-      html('p', {class: 'faint'}, `${key} in stage ${stage}, as it was at ${moment(Date.now())}`),
+      html('p', {class: 'faint'}, `${quoted(key)} in stage ${stage}, as it was at ${moment(Date.now())}`),
       html('dl', {class: 'facts'},
         ...facts({Bin: found.bin, Lane: found.lane, Owner: found.worker ?? 'none', Generation: found.generation})),
       ...(found.timeMs > 0 ? [html('p', {class: 'faint'}, `With all input before ${date(found.timeMs)}`)] : []),

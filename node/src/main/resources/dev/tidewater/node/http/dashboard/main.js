@@ -4,9 +4,13 @@ import {Unauthorized, forgetToken, get, hasToken, keepToken, linkTo, takeTokenFr
 import {drawChart} from './chart.js';
 import {epoch, showFailure} from './commands.js';
 import {$, html, show} from './dom.js';
+import {drawInputs} from './inputs.js';
+import {drawLoad} from './load.js';
 import './lookup.js';
 import {drawOverview} from './overview.js';
 import {drawPlans, fetchPlans} from './plans.js';
+import {drawSavepoints} from './savepoints.js';
+import {drawSchedules} from './schedules.js';
 import {drawWorkers} from './workers.js';
 
 const REFRESH_MS = 1000;
@@ -19,14 +23,19 @@ async function refresh() {
   const before = epoch();
   const late = setTimeout(() => showOffline(new Error('It is slow to answer.')), FRESH_MS - REFRESH_MS);
   try {
-    const [leader, status, samples, plans] = await Promise.all([get('leader'), get('status'), get('latency'), fetchPlans()]);
+    const [leader, status, top, samples, schedules, plans] =
+      await Promise.all([get('leader'), get('status'), get('top'), get('latency'), get('schedules'), fetchPlans()]);
     if (!hasToken() || epoch() !== before) return;
     coordinators = leader.addresses;
     showCluster(true);
     drawOverview(status, samples.at(-1));
+    drawLoad(top, status, samples.at(-1));
+    drawInputs(status);
+    drawSavepoints(status.savepoints);
     drawChart(samples);
     drawWorkers(status.workers);
-    drawPlans(plans);
+    drawSchedules(schedules);
+    drawPlans(plans, status.workers);
     if (!$('offline').hidden) showFailure(null);
     showOffline(null);
   } catch (error) {

@@ -1,23 +1,27 @@
-// The cluster as a whole: health, totals, problems, later stages and autopilot.
+// The cluster as a whole: health, totals, problems, suggestions and autopilot.
 
 import {post} from './api.js';
 import {onCommand} from './commands.js';
-import {$, facts, html, pill, show, table} from './dom.js';
-import {count, micros, millis, moment, plural, rate, size} from './format.js';
+import {$, facts, html, pill, show} from './dom.js';
+import {count, micros, millis, rate, size} from './format.js';
+import {healthOf, lagOf} from './health.js';
+import {rejectsOf} from './inputs.js';
 
 // `latest` is the newest latency sample, if there is one.
 export function drawOverview(status, latest) {
   const alive = status.workers.filter(worker => worker.alive);
   const total = figure => status.workers.reduce((sum, worker) => sum + worker[figure], 0);
+  const lagMs = lagOf(status);
   document.title = `${status.job} · Tidewater`;
   show($('job'), status.job);
   show($('leader'), `led by ${status.leader}`);
-  pill($('health'), ...health(status));
+  pill($('health'), ...healthOf(status));
   $('autopilot').ariaChecked = status.autopilot;
   show($('totals'), ...facts({
-    'Events': status.running ? rate(total('eventsPerSecond')) : 'unknown',
+    'Events': lagMs === null ? 'unknown' : rate(total('eventsPerSecond')),
     'p99': status.running && latest?.p99Us ? micros(latest.p99Us) : '–',
-    'Lag': status.running ? millis(Math.max(0, ...alive.map(worker => worker.lagMs))) : 'unknown',
+    'Lag': lagMs === null ? 'unknown' : millis(lagMs),
+    'Rejected': status.counts.length === 0 ? 'unknown' : count(rejectsOf(status.counts)),
     'Workers up': `${count(alive.length)} of ${count(status.workers.length)}`,
     'Bins without a standby': count(status.binsWithoutStandby),
     'State': size(total('stateBytes')),
@@ -28,23 +32,8 @@ export function drawOverview(status, latest) {
   $('problems').hidden = status.problems.length === 0;
   show($('problem-list'), ...status.problems.map(problem => html('li', {}, problem)));
 
-  $('exchanges').hidden = status.exchanges.length === 0;
-  show($('exchange-list'), table(['Stage', 'Topic', 'Time'], status.exchanges, exchange =>
-    [exchange.stage, exchange.topic, frontier(exchange, latest, status)]));
-}
-
-function health(status) {
-  if (!status.running) return [status.binsWaiting > 0 ? `${plural(status.binsWaiting, 'bin')} waiting` : 'in doubt', 'bad'];
-  return status.problems.length > 0 ? [plural(status.problems.length, 'problem'), 'warn'] : ['running', 'good'];
-}
-
-// Compared with the coordinator's clock, since the browser's may be anywhere. With no input, time stands still.
-function frontier({frontierMs}, latest, status) {
-  if (frontierMs === 0 || !latest) return 'waits for every bin that feeds it to report';
-  const behindMs = latest.timeMs - frontierMs;
-  const isIdle = status.running && status.problems.length === 0 && latest.eventsPerSecond === 0;
-  if (behindMs < 1000) return status.running ? 'up to date' : 'unknown';
-  return isIdle ? `at ${moment(frontierMs)}, with no input now` : `${millis(behindMs)} behind`;
+  $('suggestions').hidden = status.suggestions.length === 0;
+  show($('suggestion-list'), ...status.suggestions.map(suggestion => html('p', {}, suggestion)));
 }
 
 onCommand($('autopilot'), async () => {

@@ -13,17 +13,17 @@ const TONES = {SAVED: '', RUNNING: 'busy', PAUSED: 'warn', CANCELLED: 'warn', FI
 let chosenId = null;
 let shown = null;
 let previewId = null;
+let emptyWorkers = [];
 
 export async function fetchPlans() {
-  const [plans, schedules] = await Promise.all([get('plans'), get('schedules')]);
-  const all = plans.toReversed();
+  const all = (await get('plans')).toReversed();
   const wanted = all.find(plan => plan.id === chosenId) ?? all.find(isUnderWay) ?? all[0];
-  return {all, schedules, askedId: chosenId, plan: wanted && await get('plan', {id: wanted.id})};
+  return {all, askedId: chosenId, plan: wanted && await get('plan', {id: wanted.id})};
 }
 
-export function drawPlans({all, schedules, askedId, plan}) {
+export function drawPlans({all, askedId, plan}, workers) {
   if (askedId !== chosenId) return;
-  show($('schedules'), ...schedules.map(({at, zone}) => html('p', {}, `Rebalances every day at ${at} (${zone}).`)));
+  emptyWorkers = workers.filter(worker => worker.bins === 0).map(worker => worker.name);
   $('no-plans').hidden = Boolean(plan);
   $('plan').hidden = $('plan-choice').hidden = !plan;
   if (!plan) return;
@@ -40,8 +40,9 @@ const isScheduled = plan => plan.state === 'RUNNING' && Math.max(plan.startAtMs,
 
 function stateOf(plan) {
   if (isScheduled(plan)) return ['scheduled', ''];
-  if (plan.state === 'FINISHED' && plan.stepsRolledBack > 0) return [`${plural(plan.stepsRolledBack, 'step')} rolled back`, 'bad'];
-  return [word(plan.state), TONES[plan.state]];
+  if (plan.state !== 'FINISHED' || plan.stepsRolledBack === 0) return [word(plan.state), TONES[plan.state]];
+  const rolledBack = `${plural(plan.stepsRolledBack, 'step')} rolled back`;
+  return plan.kind === 'DRAIN' && emptyWorkers.includes(plan.subject) ? [`${rolledBack}, but it is empty now`, ''] : [rolledBack, 'bad'];
 }
 
 // Until the plan has been fetched, there is none to give a command for.
@@ -59,7 +60,7 @@ function drawPlan(plan) {
   show($('plan-summary'), progress(plan));
   show($('plan-steps'), table(['From → to', 'Stage: bins', 'Status'], plan.steps.toSorted((a, b) => rank(a) - rank(b)), step => [
     `${step.from} → ${step.to}`,
-    html('span', {class: 'bins', title: `Bins ${step.bins}, ${size(step.bytes)}`}, `${step.stage}: ${step.bins}`),
+    html('span', {class: 'bins', tabindex: 0}, `${step.stage}: ${step.bins}, ${size(step.bytes)}`),
     outcome(step),
   ]));
   show($('plan-warnings'), ...warnings(plan));
@@ -76,8 +77,8 @@ const progress = plan => [
   `${count(plan.stepsCompleted)} of ${plural(plan.steps.length, 'step')} done`,
   plan.stepsRolledBack > 0 && `${count(plan.stepsRolledBack)} rolled back`,
   `${plural(plan.bins, 'bin')}, ${size(plan.bytes)}`,
-  plan.startAtMs > 0 && `hands over from ${date(plan.startAtMs)}`,
-  plan.plannedMs > 0 && `hands over at ${date(plan.plannedMs)}`,
+  isUnderWay(plan) && plan.startAtMs > 0 && `hands over from ${date(plan.startAtMs)}`,
+  plan.stepsPending > 0 && plan.plannedMs > 0 && `hands over at ${date(plan.plannedMs)}`,
   plan.state === 'RUNNING' && !isScheduled(plan) && `about ${millis(plan.expectedMs)} left`,
 ].filter(Boolean).join(' · ');
 
@@ -110,14 +111,19 @@ export async function preview(command, query) {
   show($('preview-warnings'), ...warnings(plan));
   show($('preview-loads'), isEmpty ? '' : loads(plan));
   $('preview-start').hidden = isEmpty && command !== 'drain';
+  $('preview-when').hidden = isEmpty || command === 'drain';
+  $('preview-at').value = '';
   previewId = plan.preview;
   $('preview').showModal();
 }
 
 onCommand($('rebalance'), () => preview('rebalance', {}));
 onCommand($('preview-start'), async () => {
+  if (!$('preview-at').reportValidity()) return;
+  const at = $('preview-at').value;
   $('preview').close();
-  const plan = await post('plan/apply', {preview: previewId});
+  $('plans-title').focus();
+  const plan = await post('plan/apply', {preview: previewId, ...at && {startAtMs: new Date(at).getTime()}});
   if (plan.id !== 0) choose(plan.id);
 });
 Object.keys(COMMANDS).forEach(command => onCommand($(command), async () => {

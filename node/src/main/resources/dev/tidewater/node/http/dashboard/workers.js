@@ -2,22 +2,25 @@
 
 import {post} from './api.js';
 import {onCommand} from './commands.js';
-import {$, facts, html, pill, show} from './dom.js';
-import {count, micros, millis, moment, percent, plural, rate, size} from './format.js';
+import {$, facts, html, pill, show, table} from './dom.js';
+import {count, micros, millis, moment, percent, plural, rate, size, word} from './format.js';
 import {preview} from './plans.js';
 
-// A measure without a `top` is scaled to the highest worker. One that is `reported` comes only from a worker that is up.
+const hasReported = worker => worker.alive && Boolean(worker.account);
+
+// A measure without a `top` is scaled to the highest worker.
 const MEASURES = {
-  busy: {name: 'Busy', text: percent, top: 1, reported: true},
-  eventsPerSecond: {name: 'Events', text: rate, reported: true},
+  busy: {name: 'Busy', text: percent, top: 1, isKnown: hasReported},
+  eventsPerSecond: {name: 'Events', text: rate, isKnown: hasReported},
   stateBytes: {name: 'State', text: size},
   bins: {name: 'Bins', text: count},
-  p99Us: {name: 'p99', text: micros, reported: true},
-  lagMs: {name: 'Lag', text: millis, reported: true},
+  p99Us: {name: 'p99', text: micros, isKnown: hasReported},
+  lagMs: {name: 'Lag', text: millis, isKnown: worker => worker.alive && !worker.lagUnknown},
 };
-const TONES = {up: 'good', down: 'bad', stopping: 'warn', draining: 'warn', drained: 'warn'};
+const TONES = {up: 'good', down: 'bad', slow: 'warn', stopping: 'warn', draining: 'warn', drained: 'warn'};
 const MOST_TILES = 20;
 const MOST_SQUARES = 200;
+const RANKED = 5;
 const byName = new Intl.Collator('en', {numeric: true});
 
 // A worker keeps its cell between refreshes, so that focus and clicks are not lost.
@@ -37,7 +40,18 @@ export function drawWorkers(latest = workers) {
   $('heat-map').className = form;
   show($('scale-top'), MEASURES[figure].text(top));
   workers.forEach(worker => drawCell(worker, figure, top === 0 ? 0 : worker[figure] / top, form));
+  show($('ranking'), ...(form === 'tiles' ? [] : [ranking(figure)]));
+  $('no-worker').hidden = workers.length === 0 || workers.some(isWanted);
   drawChosen(workers.find(worker => worker.name === chosen));
+}
+
+const isWanted = ({name}) => name.toLowerCase().includes(wanted());
+const wanted = () => $('find').value.trim().toLowerCase();
+
+// Small cells have no names, so this lists the workers that are slow, and those with the highest figures.
+function ranking(figure) {
+  const listed = workers.filter(isWanted).toSorted((a, b) => b[figure] - a[figure]).filter((worker, rank) => rank < RANKED || worker.demoted);
+  return table(['Worker', MEASURES[figure].name, 'State'], listed, worker => [worker.name, measured(worker, figure), stateOf(worker)]);
 }
 
 function drawCell(worker, figure, heat, form) {
@@ -47,7 +61,7 @@ function drawCell(worker, figure, heat, form) {
   cell.style.setProperty('--heat', percent(heat));
   cell.className = TONES[state];
   cell.classList.toggle('dark', heat > 0.6);
-  cell.classList.toggle('unwanted', !worker.name.includes($('find').value.trim()));
+  cell.classList.toggle('unwanted', !isWanted(worker));
   cell.ariaPressed = worker.name === chosen;
   cell.title = `${worker.name}: ${value}, ${state}`;
   show(cell, ...(form !== 'tiles' ? [] : [
@@ -69,17 +83,26 @@ function drawChosen(worker) {
     'Follows': plural(worker.followedBins, 'bin'),
     'Threads': count(worker.threads),
     'Copy limit': `${size(worker.copyBytesPerSecond)}/s`,
+    ...hasReported(worker) && {'Its slowest thread spends its time on': shares(worker.account.spentUs)},
+    ...worker.demoted && {'Slow because': worker.demoted},
     ...worker.evicted && {'Last evicted': `${moment(worker.evicted.timeMs)}: ${worker.evicted.reason}`},
   }));
 }
 
-const measured = (worker, figure) => MEASURES[figure].reported && !worker.alive ? '–' : MEASURES[figure].text(worker[figure]);
+// From the microseconds of one second.
+const shares = spentUs => Object.entries(spentUs)
+  .filter(([, us]) => us >= 1e4)
+  .toSorted(([, a], [, b]) => b - a)
+  .map(([activity, us]) => `${word(activity)} ${percent(us / 1e6)}`)
+  .join(', ');
 
-function stateOf({alive, leaving, draining, bins}) {
+const measured = (worker, figure) => MEASURES[figure].isKnown?.(worker) === false ? '–' : MEASURES[figure].text(worker[figure]);
+
+function stateOf({alive, leaving, draining, demoted, bins}) {
   if (!alive) return 'down';
   if (leaving) return 'stopping';
   if (draining) return bins > 0 ? 'draining' : 'drained';
-  return 'up';
+  return demoted ? 'slow' : 'up';
 }
 
 function choose(name) {
@@ -89,7 +112,7 @@ function choose(name) {
 
 $('measure').append(...Object.entries(MEASURES).map(([figure, {name}]) => html('option', {value: figure}, name)));
 $('measure').addEventListener('change', () => drawWorkers());
-$('find').addEventListener('input', () => choose($('find').value.trim()));
+$('find').addEventListener('input', () => choose(workers.find(({name}) => name.toLowerCase() === wanted())?.name));
 $('heat-map').addEventListener('click', event => choose(event.target.closest('button')?.dataset.worker ?? chosen));
 onCommand($('drain'), () => preview('drain', {worker: chosen}));
 onCommand($('undrain'), async () => drawWorkers((await post('undrain', {worker: chosen})).workers));

@@ -1,0 +1,27 @@
+// The job's state in a few words.
+
+import {millis, plural} from './format.js';
+
+export const LATE_MS = 2000;
+
+// How far the job is behind, or null if that is not known.
+export function lagOf({running, workers}) {
+  const owners = workers.filter(worker => worker.alive && worker.bins > 0);
+  return !running || owners.some(worker => worker.lagUnknown) ? null : Math.max(0, ...owners.map(worker => worker.lagMs));
+}
+
+export const isParked = input => ['parked', 'counted-on'].includes(input.state);
+
+// The words and their tone. It is good only if nothing is known to be wrong, and nothing is unknown.
+export function healthOf(status) {
+  const lagMs = lagOf(status);
+  const parked = status.stuck.filter(isParked).length;
+  const down = status.workers.filter(worker => !worker.alive && !worker.draining);
+  if (status.savepoints.stoppedMs > 0) return ['stopped at its final savepoint', 'faint'];
+  if (!status.running) return [status.binsWaiting > 0 ? `${plural(status.binsWaiting, 'bin')} waiting` : 'in doubt', 'bad'];
+  if (parked > 0) return [`${plural(parked, 'input')} parked`, 'bad'];
+  if (lagMs >= LATE_MS) return [`${millis(lagMs)} behind`, 'warn'];
+  if (status.problems.length > 0) return [plural(status.problems.length, 'problem'), 'warn'];
+  if (down.length > 0) return [`${down.length === 1 ? down[0].name : plural(down.length, 'worker')} down`, 'warn'];
+  return lagMs === null ? ['waiting for figures', 'warn'] : ['running', 'good'];
+}
