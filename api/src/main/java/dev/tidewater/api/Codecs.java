@@ -33,16 +33,6 @@ public final class Codecs {
         return PlainCodecs.BYTES;
     }
 
-    /// A record's headers, for state and between stages.
-    public static Codec<Headers> headers() {
-        return Headers.CODEC;
-    }
-
-    /// A value with its record's timestamp and headers, for state and between stages.
-    public static <V> Codec<Received<V>> received(Codec<V> value) {
-        return new Received.Stored<>(value);
-    }
-
     /// A list, which is the caller's own to change once decoded.
     public static <T> Codec<List<T>> listOf(Codec<T> element) {
         return new ListCodec<>(element);

@@ -17,8 +17,10 @@ import org.jspecify.annotations.Nullable;
 public final class Headers {
     public static final Headers NONE = new Headers("");
 
+    /// For state and between stages.
+    ///
     /// Each name and each value follows its length, which has four bytes and is -1 for null.
-    static final Codec<Headers> CODEC = new Codec<>() {
+    public static final Codec<Headers> CODEC = new Codec<>() {
         @Override
         public String type() {
             return "headers";

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /// A value with the timestamp and the headers of the Kafka record that brought it. See [KeyedStream#records].
 public final class Received<V> {
     /// The envelope's length, the envelope, and the value.
-    record Stored<V>(Codec<V> values) implements Codec<Received<V>> {
+    private record Stored<V>(Codec<V> values) implements Codec<Received<V>> {
         @Override
         public String type() {
             return "received<" + values.type() + ">";
@@ -55,6 +55,11 @@ public final class Received<V> {
     /// For a test of a function that takes one.
     public static <V> Received<V> of(V value, long timestampMs, Headers headers) {
         return new Received<>(value, Envelope.of(timestampMs, headers));
+    }
+
+    /// For state and between stages.
+    public static <V> Codec<Received<V>> codec(Codec<V> values) {
+        return new Stored<>(values);
     }
 
     public V value() {

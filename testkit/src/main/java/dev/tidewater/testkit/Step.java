@@ -128,7 +128,7 @@ final class Step {
         if (value != null) {
             in.get(value);
         }
-        Headers headers = Codecs.headers().decode(packed, in.position(), in.remaining());
+        Headers headers = Headers.CODEC.decode(packed, in.position(), in.remaining());
         return new Output(topic, lane, timeMs, keyBytes.array(), value, null, headers);
     }
 

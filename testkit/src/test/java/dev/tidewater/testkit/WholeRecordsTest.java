@@ -45,7 +45,7 @@ class WholeRecordsTest {
     void headersKeepTheirOrderTheirRepeatsAndTheirNullsAcrossStages() {
         JobTester tester = testing(flow -> {
             var records = flow.source("in", TEXT, TEXT).records();
-            records.keyBy("again", _ -> "all", TEXT, Codecs.received(TEXT))
+            records.keyBy("again", _ -> "all", TEXT, Received.codec(TEXT))
                     .sink("out", Received::value, TEXT)
                     .headers(Received::headers);
             records.map(record -> new Traced(record.value(), record.headers().only("trace")))

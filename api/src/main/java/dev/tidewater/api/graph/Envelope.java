@@ -26,8 +26,7 @@ public record Envelope(long timestampMs, @Nullable Headers headers) {
     public interface Opener extends BiFunction<Object, Object, @Nullable Object> {}
 
     public static Envelope of(long timestampMs, Headers headers) {
-        boolean fits =
-                headers.equals(Headers.NONE) || Codecs.encode(Codecs.headers(), headers).length <= MAX_HEADER_BYTES;
+        boolean fits = headers.equals(Headers.NONE) || Codecs.encode(Headers.CODEC, headers).length <= MAX_HEADER_BYTES;
         return new Envelope(timestampMs, fits ? headers : null);
     }
 
@@ -48,7 +47,7 @@ public record Envelope(long timestampMs, @Nullable Headers headers) {
         if (!equals(NONE)) {
             out.putLong(timestampMs);
             out.putByte(headers == null ? 0 : 1);
-            Codecs.headers().encode(headers == null ? Headers.NONE : headers, out);
+            Headers.CODEC.encode(headers == null ? Headers.NONE : headers, out);
         }
     }
 
@@ -65,6 +64,6 @@ public record Envelope(long timestampMs, @Nullable Headers headers) {
         ByteBuffer in = ByteBuffer.wrap(bytes, offset, length);
         return new Envelope(
                 in.getLong(),
-                in.get() == 0 ? null : Codecs.headers().decode(bytes, offset + HEADERS_AT, length - HEADERS_AT));
+                in.get() == 0 ? null : Headers.CODEC.decode(bytes, offset + HEADERS_AT, length - HEADERS_AT));
     }
 }

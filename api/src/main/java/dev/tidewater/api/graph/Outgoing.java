@@ -2,7 +2,6 @@ package dev.tidewater.api.graph;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codec;
-import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Form;
 import dev.tidewater.api.Headers;
 import java.nio.ByteBuffer;
@@ -24,7 +23,7 @@ public record Outgoing(Form storedForm) implements Codec<Object> {
             codec.encode(value, out);
             out.setInt(0, out.length() - VALUE_AT);
         }
-        Codecs.headers().encode(jobsOwn(headers), out);
+        Headers.CODEC.encode(jobsOwn(headers), out);
         return out.toArray();
     }
 

@@ -3,7 +3,6 @@ package dev.tidewater.core.bin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.ByteWriter;
-import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Headers;
 import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.api.graph.Graph;
@@ -639,7 +638,7 @@ public final class BinRunner {
                     .with(Origin.HEADER, scratch.toArray())
                     .with(Envelope.HEADER, record.envelope().toBytes());
             scratch.truncate(0);
-            Codecs.headers().encode(both, scratch);
+            Headers.CODEC.encode(both, scratch);
         }
         strays.onForwarded(Math.max(timeMs, ownMs));
         committer.forward(bin, forwardChannel, timeMs, record, scratch);

@@ -26,7 +26,7 @@ public final class Output {
     /// The reason for a reject, the origin of a forward, or what [#hasHeaders].
     public final Slice note = new Slice();
 
-    /// Whether its note is in the form of [dev.tidewater.api.Codecs#headers], which unlike an origin begins with 0.
+    /// Whether its note is in the form of [dev.tidewater.api.Headers#CODEC], which unlike an origin begins with 0.
     public boolean hasHeaders() {
         return !note.isNull() && channel != Stage.REJECTS && (note.length() == 0 || note.array()[note.offset()] == 0);
     }

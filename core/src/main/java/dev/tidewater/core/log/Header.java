@@ -2,7 +2,7 @@ package dev.tidewater.core.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Headers;
 import dev.tidewater.api.graph.Envelope;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,10 +19,10 @@ public final class Header {
         this.value = value;
     }
 
-    /// Those that [Codecs#headers] has written, and then some more.
+    /// Those that [Headers#CODEC] has written, and then some more.
     public static Header[] unpack(Slice packed, Header... more) {
         List<Header> all = new ArrayList<>();
-        Codecs.headers()
+        Headers.CODEC
                 .decode(packed.array(), packed.offset(), packed.length())
                 .forEach((name, value) -> all.add(new Header(name, Slice.of(value))));
         all.addAll(List.of(more));

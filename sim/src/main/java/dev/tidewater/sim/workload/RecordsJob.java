@@ -30,7 +30,7 @@ public final class RecordsJob implements Job {
     private static final Codec<Long> LONGS = Codecs.longs();
 
     private static final class Stirring implements KeyedFunction<String, Received<Long>, Received<Long>> {
-        private static final ValueState<Received<Long>> LAST = new ValueState<>("last", Codecs.received(LONGS));
+        private static final ValueState<Received<Long>> LAST = new ValueState<>("last", Received.codec(LONGS));
 
         @Override
         public List<State> states() {
@@ -82,7 +82,7 @@ public final class RecordsJob implements Job {
         var time = BridgeTime.ownTimestamps(Duration.ofMillis(300), BridgeTime.Late.COUNT_ON_ARRIVAL);
         flow.keylessBridge(BRIDGED, LONGS, time)
                 .records()
-                .keyBy("keyed", record -> "g" + (record.value() & 7), text, Codecs.received(LONGS))
+                .keyBy("keyed", record -> "g" + (record.value() & 7), text, Received.codec(LONGS))
                 .process("keyed", new Stirring())
                 .sink("records.latest", Received::value, LONGS)
                 .key(record -> "n" + record.value() % 5, text)

@@ -2,6 +2,7 @@ package dev.tidewater.core.worker.output;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Headers;
 import dev.tidewater.api.graph.Outgoing;
 import dev.tidewater.core.bin.Output;
 import dev.tidewater.core.log.Log;
@@ -157,7 +158,7 @@ final class SinkPrints implements AutoCloseable {
             finishChunk();
             readingChunk = chunk;
         }
-        byte[] headers = Codecs.encode(Codecs.headers(), Outgoing.jobsOwn(record.headers()));
+        byte[] headers = Codecs.encode(Headers.CODEC, Outgoing.jobsOwn(record.headers()));
         reading.add(at.bin(), at.ordinal(), print(record.key(), record.value(), headers, at.timeMs()));
     }
 

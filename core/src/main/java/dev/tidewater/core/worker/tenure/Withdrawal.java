@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Headers;
 import dev.tidewater.api.graph.Outgoing;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Header;
@@ -22,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +47,7 @@ final class Withdrawal implements AutoCloseable {
 
     private final Log log;
     private final Partition sink;
-    private final long ownFrom;
+    private final BiPredicate<LogRecord, OutputPosition> isOwn;
     private final long doubtedFrom;
     private final Map<Integer, OutputPosition> nexts;
     private final IntPredicate maySend;
@@ -58,21 +60,21 @@ final class Withdrawal implements AutoCloseable {
     private long bytes;
     private long appended;
 
-    /// @param ownFrom earlier records are those of a job that this one was restored from
+    /// @param isOwn false for the records from before a restore or a resize
     /// @param nexts by their numbers in the stage, the position of each bin's next output
     /// @param maySend whether such a bin still waits for this
     /// @param mostBytes beyond this much memory, it takes half of the keys at a time
     Withdrawal(
             Log log,
             Partition sink,
-            long ownFrom,
+            BiPredicate<LogRecord, OutputPosition> isOwn,
             long doubtedFrom,
             Map<Integer, OutputPosition> nexts,
             IntPredicate maySend,
             long mostBytes) {
         this.log = log;
         this.sink = sink;
-        this.ownFrom = ownFrom;
+        this.isOwn = isOwn;
         this.doubtedFrom = doubtedFrom;
         this.nexts = nexts;
         this.maySend = maySend;
@@ -143,7 +145,7 @@ final class Withdrawal implements AutoCloseable {
     private void note(LogRecord record) {
         OutputPosition output = OutputPosition.of(record);
         OutputPosition at = output != null ? output : OutputPosition.restoredBy(record);
-        OutputPosition next = at == null || record.offset() < ownFrom ? null : nexts.get(at.bin());
+        OutputPosition next = at == null || !isOwn.test(record, at) ? null : nexts.get(at.bin());
         // What was restored is the key's value just before the ordinal that it names.
         boolean counts = at == null || next == null || at.ordinal() < next.ordinal() + (output == null ? 1 : 0);
         ByteBuffer key = ByteBuffer.wrap(record.key().toArray());
@@ -153,7 +155,7 @@ final class Withdrawal implements AutoCloseable {
         } else if (counts && former != null) {
             Slice value =
                     Slice.of(record.value().isNull() ? null : record.value().toArray());
-            byte[] headers = Codecs.encode(Codecs.headers(), Outgoing.jobsOwn(record.headers()));
+            byte[] headers = Codecs.encode(Headers.CODEC, Outgoing.jobsOwn(record.headers()));
             set(key, new Former(former.bin(), value, Slice.of(headers)));
         }
     }
@@ -172,7 +174,8 @@ final class Withdrawal implements AutoCloseable {
         if (maySend.test(former.bin())) {
             OutputPosition next = requireNonNull(nexts.get(former.bin()));
             ByteWriter position = new ByteWriter();
-            OutputPosition.write(position, next.stage(), next.bin(), next.generation(), next.ordinal(), 0, 0);
+            OutputPosition.write(
+                    position, next.stage(), next.bin(), next.generation(), next.ordinal(), next.timeMs(), 0);
             Header restored = new Header(OutputPosition.RESTORED_HEADER, new Slice().set(position));
             Appender appender = log.appender(sink);
             appender.append(Slice.of(key.array()), former.value(), Header.unpack(former.headers(), restored));

@@ -165,11 +165,17 @@ final class Withdrawals implements AutoCloseable {
         served.forEach((bin, wait) -> nexts.put(
                 bin,
                 new OutputPosition(
-                        stage.index(), bin, wait.tenure.generation, requireNonNull(wait.nexts)[sink], 0, 0)));
+                        stage.index(),
+                        bin,
+                        wait.tenure.generation,
+                        requireNonNull(wait.nexts)[sink],
+                        wait.tenure.timeMs(),
+                        0)));
+        long ownFrom = context.layout().spec().startOffset(partition);
         return new Withdrawal(
                 context.log(),
                 partition,
-                context.layout().spec().startOffset(partition),
+                (record, at) -> record.offset() >= ownFrom && !ledger.splice().isSilentAt(at.timeMs()),
                 requireNonNull(ledger.rewinds().lastRollback())
                         .doubted()
                         .get(sink)
