@@ -74,6 +74,15 @@ public final class Bin implements AutoCloseable {
                 && (windows.nextTurn() > turn || windows.isNextSparse());
     }
 
+    /// Loads into the processor's cache its objects that lie so many references away. The result means nothing.
+    public long touch(int depth) {
+        return switch (depth) {
+            case 0 -> awaitedRecords + stage.index();
+            case 1 -> produced[0] + digests[0] + agenda.nextTurn() + windows.nextTurn() + cells.lastPlace();
+            default -> windows.touch(depth - 1);
+        };
+    }
+
     /// Loads into the processor's cache what finds a key's timer for [#nextTurn]. The result means nothing.
     public long touchTimerSlot(int keyHash) {
         Moment next = agenda.next();

@@ -58,6 +58,11 @@ final class WindowIndex {
         return NOWHERE;
     }
 
+    /// See [Bin#touch].
+    int touch(int depth) {
+        return depth == 0 ? usedSlots : slots.length + tables.length;
+    }
+
     WindowTable tableOf(int place) {
         return requireNonNull(tables[place >>> WindowTable.ROW_BITS]);
     }

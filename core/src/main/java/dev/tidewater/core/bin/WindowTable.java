@@ -73,6 +73,11 @@ final class WindowTable {
         return LENGTH_BYTES + key.length() + room;
     }
 
+    /// See [Bin#touch].
+    long touch(int depth) {
+        return depth == 0 ? size : window.startMs() + rows.length;
+    }
+
     boolean canTake(int rowBytes) {
         return length + rowBytes <= MOST_BYTES;
     }

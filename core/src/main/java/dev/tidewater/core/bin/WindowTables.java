@@ -62,6 +62,11 @@ final class WindowTables {
         this.budget = budget;
     }
 
+    /// See [Bin#touch].
+    long touch(int depth) {
+        return index.touch(depth - 1) + (filling == null ? 0 : filling.touch(depth - 1));
+    }
+
     /// The [Turn] of the first row.
     long nextTurn() {
         return nextTurn;

@@ -47,7 +47,7 @@ final class Dispatcher {
 
     private boolean isToBeApplied(LogRecord record) {
         Holding holding = members.get(stage.binOf(record.keyHash()));
-        return holding != null && !Detour.hasApplied(holding, record);
+        return holding != null && (record.offset() > detour.appliedThrough() || !Detour.hasApplied(holding, record));
     }
 
     /// Has the cells of the reader's next records brought near. Call [LogReader#peek] afterwards.

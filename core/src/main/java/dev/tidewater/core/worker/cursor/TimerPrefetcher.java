@@ -11,10 +11,14 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Each link of the chain is followed for several keys in a loop of its own, so that the processor overlaps the misses.
 final class TimerPrefetcher implements Prefetcher {
+    /// In a lane with more bins than this, a bin's objects have left the processor's cache by its next event.
+    private static final int CACHED_BINS = 4_096;
+
     private final BinRunner runner;
     private final Stage stage;
     private final CursorMembers members;
     private final Timetable timetable;
+    private final @Nullable Holding[] holdings = new Holding[MAX_EXPECTED];
     private final @Nullable Bin[] bins = new Bin[MAX_EXPECTED];
 
     @SuppressWarnings("unused") // Without a place for their results, the compiler would drop the loads.
@@ -44,9 +48,26 @@ final class TimerPrefetcher implements Prefetcher {
             }
         }
         for (int i = 0; i < count; i++) {
-            Holding holding = members.get(stage.binOf(keyHashes[from + i]));
+            holdings[i] = members.get(stage.binOf(keyHashes[from + i]));
+        }
+        if (stage.binsPerLane() > CACHED_BINS) {
+            touchBins(count);
+        }
+        for (int i = 0; i < count; i++) {
+            Holding holding = holdings[i];
             bins[i] = holding == null ? null : CursorMembers.binOf(holding);
         }
         runner.expect(bins, keyHashes, from, count);
+    }
+
+    private void touchBins(int count) {
+        long sum = 0;
+        for (int depth = 0; depth < Holding.DEPTHS; depth++) {
+            for (int i = 0; i < count; i++) {
+                Holding holding = holdings[i];
+                sum += holding == null ? 0 : holding.touch(depth);
+            }
+        }
+        loaded += sum;
     }
 }

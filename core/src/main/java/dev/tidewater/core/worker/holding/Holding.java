@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class Holding implements Consumer<Output> {
     /// So much of a lane's time is not worth a load to skip.
     public static final long SHORT_REPLAY_MS = 15_000;
+    /// Of [#touch].
+    public static final int DEPTHS = 6;
     /// Loading so much of a bin costs about what passing one record of its lane does.
     public static final int BYTES_PER_RECORD = 256;
 
@@ -92,6 +94,20 @@ public final class Holding implements Consumer<Output> {
         this.number = number;
         this.outlet = outlet;
         this.held = new HeldOutput(budget);
+    }
+
+    /// Loads into the processor's cache those of its objects that an event needs, and that lie so many references away.
+    /// The result means nothing.
+    public long touch(int depth) {
+        if (depth == 0) {
+            return number + items;
+        }
+        Copy loaded = requireNonNull(copy);
+        if (depth == 1) {
+            return loaded.aheadThrough + held.touch(0) + (phase instanceof Owning ? 1 : 0);
+        }
+        return loaded.bin.touch(depth - 2)
+                + (phase instanceof Owning(Ownership tenure) ? tenure.touch(depth - 2) : held.touch(depth - 1));
     }
 
     /// Has it announce its changes from now on.

@@ -53,6 +53,11 @@ public final class Ownership {
         this.timeMs = start.timeMs();
     }
 
+    /// See [Holding#touch].
+    long touch(int depth) {
+        return depth == 0 ? generation + endMs : next[0] + digests[0];
+    }
+
     /// Sends no more, because its copy differs from what was sent, or has not been found to agree.
     public void silence(boolean hasDiverged) {
         heed(null);

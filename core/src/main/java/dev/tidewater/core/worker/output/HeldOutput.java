@@ -1,5 +1,6 @@
 package dev.tidewater.core.worker.output;
 
+import org.jspecify.annotations.Nullable;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.bin.Output;
@@ -91,6 +92,8 @@ public final class HeldOutput {
     /// An owned bin has none, and so needs no list of its own.
     private List<Chunk> chunks = List.of();
 
+    private @Nullable Chunk last;
+
     /// The last lane offset that caused output which is not here.
     private long missingThrough = Offsets.BEFORE_ALL;
 
@@ -103,15 +106,28 @@ public final class HeldOutput {
 
     @SuppressWarnings("JdkObsolete") // It is a queue that is also a list, and most have one chunk.
     public void add(Output output) {
-        if (chunks.isEmpty() || chunks.getLast().bytes.length() >= CHUNK_BYTES - 256) {
+        if (last == null || last.bytes.length() >= CHUNK_BYTES - 256) {
             chunks = chunks.isEmpty() ? new LinkedList<>() : chunks;
-            chunks.add(new Chunk());
+            last = new Chunk();
+            chunks.add(last);
         }
-        Chunk chunk = chunks.getLast();
+        Chunk chunk = last;
         budget.usedBytes -= chunk.bytes.length();
         output.write(chunk.bytes);
         chunk.count(output);
         budget.usedBytes += chunk.bytes.length();
+    }
+
+    /// Loads into the processor's cache what [#add] needs, so many references away. The result means nothing.
+    public long touch(int depth) {
+        if (depth == 0 || last == null) {
+            return missingThrough;
+        }
+        return switch (depth) {
+            case 1 -> last.lastOffset;
+            case 2 -> (long) last.bytes.length() + last.counts.length + last.lastOrdinals.length;
+            default -> last.bytes.array().length;
+        };
     }
 
     /// Notes output that went elsewhere.
@@ -155,7 +171,10 @@ public final class HeldOutput {
 
     private void dropFirst() {
         Chunk chunk = chunks.removeFirst();
-        chunks = chunks.isEmpty() ? List.of() : chunks;
+        if (chunks.isEmpty()) {
+            chunks = List.of();
+            last = null;
+        }
         budget.usedBytes -= chunk.bytes.length();
         missingThrough = Math.max(missingThrough, chunk.lastOffset);
     }
