@@ -247,20 +247,21 @@ class StandbysTest {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void followersOfBinsThatAreCheckpointedInTurnsComeRightAfterEachTurn(int standbys) {
-        Rig rig = new Rig(Fixtures.layout(1, 512, 0), CoordinatorSettings.DEFAULT.withStandbys(standbys));
+        Rig rig = new Rig(Fixtures.layout(1, 8_192, 0), CoordinatorSettings.DEFAULT.withStandbys(standbys));
         rig.startCoordinator("c0");
         StubWriter owner = rig.startWriter("w0");
         rig.run(5_000);
         owner.checkpoint(new LaneId(0, 0), BinSet.range(0, 256), 100_000);
         rig.run(5_000);
-        owner.checkpoint(new LaneId(0, 0), BinSet.range(256, 512), 200_000);
+        owner.checkpoint(new LaneId(0, 0), BinSet.range(256, 8_192), 200_000);
         rig.startWriter("w1");
         rig.run(500);
         if (standbys == 0) {
             rig.await(rig.leader().drain("w0"));
         }
         rig.run(10_000);
-        assertThat(rig.records(Follow.class)).extracting(Follow::bins).containsExactly(BinSet.range(256, 512));
+        assertThat(rig.records(Follow.class).stream().map(Follow::bins).reduce(BinSet::union))
+                .contains(BinSet.range(256, 8_192));
 
         owner.checkpoint(new LaneId(0, 0), BinSet.range(0, 256), 400_000);
         rig.run(2_000);

@@ -1,9 +1,8 @@
 package dev.tidewater.core.coordinator.lanes;
 
 import dev.tidewater.core.ledger.Checkpoint;
+import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.Mark;
-import java.util.Comparator;
-import java.util.function.BinaryOperator;
 
 /// When a new follower had better wait for a checkpoint than start from the last.
 ///
@@ -15,6 +14,7 @@ public final class LongReplay {
 
     private static final long LEAST_MS = 15_000;
     private static final long LEAST_RECORDS = 200_000;
+    private static final int FEW_TURNS_BINS = 4_096;
     private static final long RECENT_TURN_MS = 3_000;
     /// A bin that has been passed over for longer cannot be checkpointed, or has a standby and needs no turn.
     private static final long LONGEST_ROUND_MS = 90_000;
@@ -33,12 +33,18 @@ public final class LongReplay {
     /// Followers that come right after each turn replay a second or two of the lane, and not half a round.
     public static boolean awaitsTurn(Lane lane, int bin) {
         Checkpoint own = lane.ledger().status(bin).current();
-        Checkpoint newest = lane.ledger().groups().stream()
-                .map(group -> group.status().current())
-                .filter(other -> other.id().writer() == own.id().writer())
-                .reduce(own, BinaryOperator.maxBy(Comparator.comparingLong(Checkpoint::takenMs)));
+        Checkpoint newest = own;
+        int bins = 0;
+        for (LaneLedger.Group group : lane.ledger().groups()) {
+            Checkpoint other = group.status().current();
+            if (other.id().writer() == own.id().writer()) {
+                newest = other.takenMs() > newest.takenMs() ? other : newest;
+                bins += group.bins().size();
+            }
+        }
         long sinceMs = newest.takenMs() - own.takenMs();
-        return sinceMs > RECENT_TURN_MS
+        return bins > FEW_TURNS_BINS
+                && sinceMs > RECENT_TURN_MS
                 && sinceMs < LONGEST_ROUND_MS
                 && newest.offset() - own.offset() > LEAST_RECORDS / 10;
     }

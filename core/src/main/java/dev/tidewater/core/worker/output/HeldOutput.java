@@ -1,6 +1,5 @@
 package dev.tidewater.core.worker.output;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.bin.Output;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /// The latest output of a bin that this writer does not own, kept in case its owner has not sent it.
 ///
