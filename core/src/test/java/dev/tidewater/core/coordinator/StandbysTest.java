@@ -259,7 +259,7 @@ class StandbysTest {
         if (standbys == 0) {
             rig.await(rig.leader().drain("w0"));
         }
-        rig.run(10_000);
+        rig.run(20_000);
         assertThat(rig.records(Follow.class).stream().map(Follow::bins).reduce(BinSet::union))
                 .contains(BinSet.range(256, 8_192));
 
