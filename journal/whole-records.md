@@ -42,3 +42,28 @@ The price is repeats after an accepted loss, and one reading of the partition by
 
 Running the job's key function in the ferry would save an exchange, but the ferry has no guard against code that hangs or throws. Spreading records by offset would lose a partition's order.
 The ferry gives each record its partition's number as its key, and the job goes on with `keyBy`.
+
+## What was run
+
+`experiments/whole-records/run` has two scenes on real brokers, with segments of 200 ms and a model of its own. Each passed once.
+
+| Scene | Result |
+|---|---|
+| `kills`: workers, the leader and a broker are killed, and the job is restored with other bins | A live consumer got each of the compacted sinks' 214,184 records once. Kafka left 42,849 of them, and the tables were right. |
+| `outage`: the source goes back, and Kafka compacts everything after a clean stop and after a kill | The tables were right, also for keys that only lost input had touched. `verify` passed before and after compaction. The kill needed `accept-loss`, and the stop did not. |
+
+`kills` first had a lag of 20 s, and failed: restarting the whole job took 26 s, so the takeover found its records compacted and waited for `accept-loss`. That is the rule above, and the scene now has a lag of one minute.
+`outage` first ended with `verify`, which declines to judge any job whose output has expired.
+
+## The cost to other jobs
+
+A job that uses none of this passes a few more branches for each event, and one more search of a copy's headers.
+`experiments/event-cost` ran the fleet job with 20,000 vehicles and `partitioning=any`, before and after `1fc32cdd`, on a busy machine. It has no bridge. The second run's difference was not traced.
+
+| Run | Before: ns, and bytes allocated | After |
+|--:|--:|--:|
+| 1 | 2103, 1119 | 2195, 1042 |
+| 2 | 3468, 840 | 4586, 3214 |
+| 3 | 2146, 910 | 2123, 856 |
+| 4 | 2029, 1086 | 2037, 1042 |
+| 5 | 1997, 1086 | 2094, 1042 |
