@@ -28,6 +28,7 @@ import java.util.*;
 /// With -Dpartitioning=any, a lane has 160 events a millisecond, which wait for a frontier that comes every tenth.
 public final class EventCost {
     private static final String PARTITIONING = System.getProperty("partitioning", "java");
+    private static final int TURN_ITEMS = Integer.getInteger("turn", 24_576);
 
     /// The result runs about so many events, and returns how many.
     public static java.util.function.LongUnaryOperator setUp(String[] args) throws Exception {
@@ -73,7 +74,7 @@ public final class EventCost {
                     default -> method.getReturnType() == boolean.class ? (Object) true : (Object) 0L;
                 });
         Clock clock = new Clock() {
-            public long nowNs() { return System.nanoTime(); }
+            public long nowNs() { return 0; }
             public long recentNs() { return 0; }
             public long wallMs() { return 1_900_000_000_000L; }
         };
@@ -106,7 +107,7 @@ public final class EventCost {
             long from = done(cursors);
             while (done(cursors) - from < events) {
                 boolean worked = state.doWork();
-                for (Cursor cursor : cursors) worked |= !state.isFull() && cursor.advance(Long.MAX_VALUE, Integer.getInteger("slice", 24_576));
+                for (Cursor cursor : cursors) worked |= !state.isFull() && cursor.advance(Long.MAX_VALUE, TURN_ITEMS);
                 if (!worked) java.util.concurrent.locks.LockSupport.parkNanos(1_000_000);
             }
             return done(cursors) - from;

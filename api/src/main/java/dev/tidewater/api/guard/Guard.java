@@ -1,6 +1,6 @@
 package dev.tidewater.api.guard;
 
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -9,10 +9,12 @@ import org.jspecify.annotations.Nullable;
 /// out. Both [#enter] and [#leave] belong inside a `try` that catches everything, and whose handler leaves again.
 public final class Guard {
     private static final ThreadLocal<Guard> OWN = ThreadLocal.withInitial(() -> Watchdog.watch(new Guard()));
+    private static final int MIDDLE = 16;
     static final long TIMED_LATELY_NS = 2_000_000_000L;
 
-    /// Odd during a call, and different for each.
-    private final AtomicLong calls = new AtomicLong();
+    /// Odd during a call, and different for each. Only the middle is used, so that no other thread writes to its
+    /// cache line: the collector puts the threads' guards side by side.
+    private final AtomicLongArray calls = new AtomicLongArray(2 * MIDDLE);
 
     final Thread owner = Thread.currentThread();
     /// The owner, or a thread with a deeper stack that it waits for.
@@ -54,25 +56,25 @@ public final class Guard {
 
     /// Returns a new number for the present call or else the next, by which [#isIn] knows it.
     public long announce() {
-        long call = calls.getPlain() + 2;
-        calls.setOpaque(call);
+        long call = calls.getPlain(MIDDLE) + 2;
+        calls.setOpaque(MIDDLE, call);
         return call | 1;
     }
 
     /// Whether this is the present call. To the calling thread itself, one that it has just left still is.
     public boolean isIn(long call) {
-        long present = calls.get();
+        long present = calls.get(MIDDLE);
         return present == call || (present == call + 1 && Thread.currentThread().equals(caller.thread()));
     }
 
     public void enter() {
-        calls.setOpaque(calls.getPlain() + 1 | 1);
+        calls.setOpaque(MIDDLE, calls.getPlain(MIDDLE) + 1 | 1);
     }
 
     /// Ends a call that threw `thrown`, or null. Returns that, or the error that stopped the call even if the job's
     /// code caught it.
     public @Nullable Throwable leave(@Nullable Throwable thrown) {
-        calls.setOpaque(calls.getPlain() + 1 & ~1L);
+        calls.setOpaque(MIDDLE, calls.getPlain(MIDDLE) + 1 & ~1L);
         return thrown == null && stop == null && !isTainted() ? null : settle(thrown);
     }
 
@@ -192,6 +194,6 @@ public final class Guard {
 
     /// A number for the present call, which is even if there is none.
     public long call() {
-        return calls.getOpaque();
+        return calls.getOpaque(MIDDLE);
     }
 }

@@ -31,7 +31,8 @@ final class BatchRun {
     private long to = Long.MIN_VALUE;
     private final BitSet needed = new BitSet();
 
-    /// It shrinks while bins leave much, because of their timers, cold cells or slow calls.
+    /// It shrinks while bins leave much, because of their timers, cold cells or slow calls, and while batches
+    /// meet records that no bin may pass.
     private int mostRecords = FEWEST_RECORDS;
 
     @SuppressWarnings("unused") // Without a place for their results, the compiler would drop the loads.
@@ -46,21 +47,24 @@ final class BatchRun {
     }
 
     /// Applies events before `limit`. The reader stands at a plain one that has just been applied, at `timeMs`.
-    void run(LogReader records, LogRecord applied, long timeMs, long limit) {
+    /// Returns whether it is worth calling again in this turn.
+    boolean run(LogReader records, LogRecord applied, long timeMs, long limit) {
         long next = applied.offset() + 1;
         // The rest of the slice is for the timers that the cursor meets as it follows.
         int count = Math.min(mostRecords, quantum.items() - quantum.items() / 32);
         if (next < to || count <= 0) {
-            return;
+            return true;
         }
         from = next;
         to = next;
         needed.clear();
         EventBatch batch = new EventBatch(applied, timeMs, count);
-        records.preview(1 + count, new Scan(batch, timeMs, Math.min(limit, next + count)));
-        int left = apply(batch);
+        Scan scan = new Scan(batch, timeMs, Math.min(limit, next + count));
+        records.preview(1 + count, scan);
+        boolean isWhole = apply(batch) <= batch.size() / 8 && scan.timeMs != Long.MAX_VALUE;
         int length = (int) (to - from);
-        mostRecords = Math.max(FEWEST_RECORDS, left <= batch.size() / 8 ? 4 * length : length / 2);
+        mostRecords = Math.max(FEWEST_RECORDS, isWhole ? Math.max(mostRecords, 2 * length) : count / 2);
+        return isWhole;
     }
 
     /// The first offset from one on whose record the cursor has to read.

@@ -54,6 +54,9 @@ public final class Cursor implements BinCursor, AutoCloseable {
     /// Nobody waits for a standby, and large batches cost its thread and the brokers less.
     private static final long STANDBY_GATHER_MS = 50;
 
+    /// No batch begins for so long after a checkpoint has had to wait. It outlasts a duty cycle.
+    private static final long SETTLING_MS = 200;
+
     /// Hears of the handoff records that a cursor meets.
     public interface Listener {
         void onHandoff(Cursor cursor, Control.Handoff handoff);
@@ -108,6 +111,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
     private long loadedMs;
     /// When it last stood at the lane's end.
     private long levelMs = Long.MIN_VALUE / 2;
+    private long settlingAwaitedMs = Long.MIN_VALUE / 2;
     private @Nullable String gap;
 
     public Cursor(WriterContext context, LaneId lane, BinRunner runner, Listener listener, Checkpoint start) {
@@ -257,7 +261,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
     /// change nothing but their bins, and go straight there.
     private void read(LogReader records, long limit, long presentMs) {
         boolean followsPlain = false;
-        boolean mayBatch = isWarm && !mayDefer && isBehind() && isSettled() && !dispatcher.isSettlingAwaited();
+        boolean mayBatch = isWarm && !mayDefer && isBehind() && context.clock().nowMs() - settlingAwaitedMs > SETTLING_MS;
         long lastStampMs = 0;
         while (quantum.remains()) {
             if (!order.waits() && dispatcher.batches.nextNeeded(position + 1) == position + 1) {
@@ -283,8 +287,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
             followsPlain = isPlain && timeMs() < runner.cutMs();
             isMidRecord = false;
             if (mayBatch && followsPlain && !keepsEvents()) {
-                mayBatch = false;
-                dispatcher.batches.run(records, record, timeMs(), limit);
+                mayBatch = dispatcher.batches.run(records, record, timeMs(), limit);
             }
             long needed = Math.min(dispatcher.batches.nextNeeded(++position), limit);
             records.skipTo(needed);
@@ -556,6 +559,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
     /// Has no bin go further ahead of it in its next slice than a single detour takes it.
     public void awaitSettling() {
         dispatcher.setSettlingAwaited(true);
+        settlingAwaitedMs = context.clock().nowMs();
     }
 
     @Override

@@ -129,10 +129,6 @@ final class Dispatcher {
         isSettlingAwaited = isAwaited;
     }
 
-    boolean isSettlingAwaited() {
-        return isSettlingAwaited;
-    }
-
     /// For a replay that output waits for, while its cells are still in the store.
     void setLooksFar(boolean isFar) {
         looksFar = isFar;
