@@ -196,7 +196,7 @@ final class Fetcher {
             if (topics.isEmpty() || !topics.getLast().topicId().equals(reader.route.topicId)) {
                 topics.add(new FetchTopic().setTopicId(reader.route.topicId));
             }
-            topics.getLast().partitions().add(reader.ask(maxBytes));
+            topics.getLast().partitions().add(reader.ask(reader.isInBacklog ? backlogBytes() : maxBytes));
         }
         connection.start(new Call<>(
                 Api.FETCH,
@@ -205,6 +205,11 @@ final class Fetcher {
                 waitNs,
                 answer -> onAnswer(group, answer, nowNs + waitNs),
                 () -> group.forEach(KafkaReader::onLost)));
+    }
+
+    private int backlogBytes() {
+        long sharers = readers.stream().filter(reader -> reader.isInBacklog).count();
+        return Math.clamp(bufferBytes / (2 * sharers + 2), MIN_PARTITION_BYTES, 2 * MAX_PARTITION_BYTES);
     }
 
     private void onAnswer(List<KafkaReader> group, FetchResponseData answer, long pollEndNs) {

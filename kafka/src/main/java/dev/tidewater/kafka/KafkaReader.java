@@ -44,6 +44,8 @@ final class KafkaReader implements LogReader {
     final Isolation isolation;
     final Continuity continuity;
     final boolean isProbe;
+    boolean isInBacklog;
+
     private final Fetcher fetcher;
     private final LoopTime time;
     private final FetchedRecords records;
@@ -147,6 +149,11 @@ final class KafkaReader implements LogReader {
     @Override
     public void dropDecompressed() {
         records.dropDecompressed();
+    }
+
+    @Override
+    public void setBacklog(boolean isIn) {
+        isInBacklog = isIn;
     }
 
     @Override

@@ -95,6 +95,16 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
                 "-XX:CompileCommand=quiet",
                 "-XX:CompileCommand=dontinline,dev.tidewater.kafka.Producer::*",
                 "-XX:CompileCommand=dontinline,dev.tidewater.kafka.Connection::*",
+                // So do these, which run only once for many events.
+                "-XX:CompileCommand=dontinline,dev.tidewater.kafka.Fetcher::*",
+                "-XX:CompileCommand=dontinline,dev.tidewater.core.worker.cursor.Cursors::*",
+                "-XX:CompileCommand=dontinline,dev.tidewater.core.worker.lane.*::*",
+                "-XX:CompileCommand=dontinline,dev.tidewater.core.worker.checkpoint.*::*",
+                "-XX:CompileCommand=dontinline,dev.tidewater.core.bin.Sorting::*",
+                // Each caller would get a copy of an event's whole path, and each rare case would discard them all.
+                "-XX:CompileCommand=dontinline,dev.tidewater.core.bin.BinRunner::event",
+                "-XX:CompileCommand=dontinline,dev.tidewater.core.bin.StepWindows::keep",
+                "-XX:CompileCommand=dontinline,dev.tidewater.state.cache.CachedBin::put",
                 // A move takes branches here that were never taken. Inlined, that would discard an event's whole path.
                 "-XX:CompileCommand=dontinline,dev.tidewater.core.worker.holding.Holding::accept",
                 // Timers come in rare crowds, and must be fast from the first.

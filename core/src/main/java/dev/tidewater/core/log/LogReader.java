@@ -48,6 +48,9 @@ public interface LogReader extends AutoCloseable {
     /// Allows it to ask for new records only this often, once it has caught up. See [Appender#gather].
     default void gather(long intervalMs) {}
 
+    /// Says whether its thread serves only a backlog, so that it may fetch much at a time.
+    default void setBacklog(boolean isInBacklog) {}
+
     /// The memory that it holds for records which it has decompressed.
     default long decompressedBytes() {
         return 0;

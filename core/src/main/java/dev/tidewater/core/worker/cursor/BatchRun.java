@@ -156,6 +156,8 @@ final class BatchRun {
         }
         for (int i = 0; i < count; i++) {
             loaded += batch.touch(order[first + i]);
+        }
+        for (int i = 0; i < count; i++) {
             theirBins[i] = CursorMembers.binOf(holding(batch.binOf(order[first + i])));
         }
         runner.expect(theirBins, keyHashes, 0, count);

@@ -202,6 +202,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
         isPassingWanted = false;
         Activity before = context.account().turnTo(activity(Activity.EVENTS));
         quantum.grant(items);
+        records.setBacklog(isWarm && context.scheduler().mode() == Scheduler.Mode.BACKLOG && isBehind());
         dispatcher.setLooksFar(isPrompt && !isWarm);
         try {
             read(records, settlesSoon ? Math.min(limit, position + 1) : limit, presentMs);
