@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 /// time, and those that their bins had to leave. See `journal/bin-by-bin.md`.
 final class BatchRun {
     private static final int FEWEST_RECORDS = 16;
+    /// The part of a turn's longest time that a batch is sized to take.
+    private static final double PART_OF_TURN = 0.6;
 
     private final BinRunner runner;
     private final CursorMembers members;
@@ -55,6 +57,11 @@ final class BatchRun {
         if (next < to || count <= 0) {
             return true;
         }
+        double timeUsed = quantum.timeUsed();
+        if (timeUsed > PART_OF_TURN / 2) {
+            var _ = quantum.spend(quantum.items());
+            return false;
+        }
         from = next;
         to = next;
         needed.clear();
@@ -62,8 +69,9 @@ final class BatchRun {
         Scan scan = new Scan(batch, timeMs, Math.min(limit, next + count));
         records.preview(1 + count, scan);
         boolean isWhole = apply(batch) <= batch.size() / 8 && scan.timeMs != Long.MAX_VALUE;
-        int length = (int) (to - from);
-        mostRecords = Math.max(FEWEST_RECORDS, isWhole ? Math.max(mostRecords, 2 * length) : count / 2);
+        long length = to - from;
+        double fitting = length * PART_OF_TURN / Math.max(quantum.timeUsed() - timeUsed, Double.MIN_NORMAL);
+        mostRecords = (int) Math.max(FEWEST_RECORDS, isWhole ? Math.min(fitting, Math.max(mostRecords, 2 * length)) : count / 2.0);
         return isWhole;
     }
 
