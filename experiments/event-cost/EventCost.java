@@ -100,7 +100,6 @@ public final class EventCost {
                 holding.start((Ownership) ownership.newInstance(Arrays.copyOf(given, ownership.getParameterCount())));
                 cursor.add(holding);
             }
-            if (!Boolean.getBoolean("inTurn")) cursor.checkWarmth(); // Only a warm cursor goes bin by bin.
             cursors.add(cursor);
         }
         return events -> {

@@ -1,11 +1,11 @@
 package dev.tidewater.kafka;
 
-import org.apache.kafka.common.compress.Compression;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.*;
 import java.nio.ByteBuffer;
 import java.util.*;
 import java.util.function.Consumer;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.TimestampType;
 
 /// A partition without a broker. It uses the real batch writer and parser, and repeats its batches without end.
@@ -40,20 +40,15 @@ public final class MemoryLane implements Appender, LogReader {
     public LogRecord peek() {
         LogRecord record = fetched.peek();
         if (record != null) return record;
-        fetch();
-        return fetched.peek();
-    }
-
-    private void fetch() {
         ByteBuffer batch = stored.get(next);
         next = next + 1 == stored.size() ? repeatFrom : next + 1;
         fetched.add(ByteBuffer.allocate(batch.remaining()).put(batch.duplicate()).putLong(0, fetched.fetchOffset()).flip(), null);
+        return fetched.peek();
     }
 
     public void advance() { fetched.advance(); }
     public long position() { return fetched.position(); }
-    public void preview(int limit, Consumer<LogRecord> visitor) { while (fetched.fetchOffset() < position() + limit) fetch(); fetched.preview(limit, visitor); }
-    public void skipTo(long offset) { fetched.skipTo(offset); }
+    public void preview(int limit, Consumer<LogRecord> visitor) { fetched.preview(limit, visitor); }
     public boolean atEnd() { return false; }
     public void close() {}
     public void gather(long intervalMs) {}

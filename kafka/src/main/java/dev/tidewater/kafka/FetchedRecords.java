@@ -167,15 +167,6 @@ final class FetchedRecords {
         position = cursor.offset() + 1;
     }
 
-    /// It passes whole batches unparsed. The pieces of a compressed one share its offset, so [#peek] has to read those.
-    void skipTo(long offset) {
-        peeked &= cursor.offset() >= offset;
-        position = Math.max(position, offset);
-        for (Run run = cursor.run(); !peeked && run.endsBy(offset); run = cursor.run()) {
-            var _ = enterNextRun();
-        }
-    }
-
     void preview(int limit, Consumer<LogRecord> visitor) {
         if (peek() == null) {
             return;

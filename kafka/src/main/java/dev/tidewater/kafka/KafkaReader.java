@@ -112,11 +112,6 @@ final class KafkaReader implements LogReader {
     }
 
     @Override
-    public void skipTo(long offset) {
-        records.skipTo(offset);
-    }
-
-    @Override
     public long position() {
         return records.position();
     }

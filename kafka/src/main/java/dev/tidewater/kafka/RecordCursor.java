@@ -173,8 +173,8 @@ final class RecordCursor implements LogRecord {
         return value;
     }
 
-    @Override
-    public boolean isBare() {
+    /// Most records have no header at all.
+    private boolean isBare() {
         return headersStart < recordEnd && bytes[headersStart] == 0;
     }
 

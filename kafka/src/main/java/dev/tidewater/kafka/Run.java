@@ -41,11 +41,6 @@ final class Run {
         return new Run(NONE, 0, 0, offset, 0, false);
     }
 
-    /// Whether the next run shows that it has no record from an offset on.
-    boolean endsBy(long offset) {
-        return rest == null && next != null && next.source == null && next.baseOffset <= offset;
-    }
-
     /// The empty run that stands for the whole batch again, in place of this one, which `batch` gave.
     Run compressedAgain(Decompressor batch) {
         batch.rewind();

@@ -183,23 +183,6 @@ class FetchedRecordsTest {
     }
 
     @Property(tries = 300)
-    void skippingPassesExactlyTheRecordsBeforeAnOffset(@ForAll long seed) {
-        Random random = new Random(seed);
-        RandomLog log = new RandomLog(random);
-        FetchedRecords records = at(0);
-        while (records.fetchOffset() < log.end) {
-            log.fetchInto(records);
-        }
-        for (int last = random.nextInt(20); last < log.committed.size(); last += 1 + random.nextInt(20)) {
-            records.preview(random.nextInt(30), _ -> {});
-            records.skipTo(log.committed.get(last).offset() + 1);
-            LogRecord next = records.peek();
-            assertThat(next == null ? null : Seen.of(next))
-                    .isEqualTo(last + 1 < log.committed.size() ? log.committed.get(last + 1) : null);
-        }
-    }
-
-    @Property(tries = 300)
     void aFlippedBitUnderTheChecksumIsNoticed(@ForAll long seed) {
         Random random = new Random(seed);
         byte[] batch = new RandomLog(random).batches.getFirst().bytes();

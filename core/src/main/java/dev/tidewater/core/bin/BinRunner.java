@@ -185,11 +185,6 @@ public final class BinRunner {
                 && !passesOver(record);
     }
 
-    /// [#binOf] a record that [#isPlain].
-    public int binOfPlain(LogRecord event) {
-        return stage.binOf(event.keyHash());
-    }
-
     /// Applies a record to the bin that [#binOf] gave, at the lane's time. Returns false if a cell is cold.
     public boolean apply(Bin bin, int number, LogRecord record, long timeMs) {
         committer.offset = record.offset();

@@ -16,13 +16,6 @@ public interface LogReader extends AutoCloseable {
     /// Moves past the record that [#peek] returned.
     void advance();
 
-    /// Moves past the records before an offset, which [#peek] or [#preview] has shown.
-    default void skipTo(long offset) {
-        for (LogRecord next; position() < offset && (next = peek()) != null && next.offset() < offset; ) {
-            advance();
-        }
-    }
-
     /// Every record before this offset has been passed. After a null from [#peek] it is also past every marker and
     /// aborted record that has been fetched.
     long position();

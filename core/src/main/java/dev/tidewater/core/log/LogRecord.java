@@ -21,11 +21,6 @@ public interface LogRecord {
 
     Slice value();
 
-    /// Whether it is known to have no header, and a key and value in one array that will never change.
-    default boolean isBare() {
-        return false;
-    }
-
     /// The [KeyHash] of the key, which counts as empty if it is null.
     default int keyHash() {
         Slice key = key();

@@ -32,12 +32,6 @@ public final class MemoryLog implements Log {
         }
 
         @Override
-        @SuppressWarnings("ReferenceEquality")
-        public boolean isBare() {
-            return named.isEmpty() && key.array() == value.array();
-        }
-
-        @Override
         public Slice header(byte[] name) {
             return named.get(ByteBuffer.wrap(name));
         }

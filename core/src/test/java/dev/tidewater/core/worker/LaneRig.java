@@ -106,11 +106,6 @@ public final class LaneRig {
         events.add(new MemoryLog.Stored(events.size(), timeMs, Slice.of(key), Slice.of(value), Map.of()));
     }
 
-    /// Appends a record that is [dev.tidewater.core.log.LogRecord#isBare].
-    public void appendBare(long timeMs, byte[] key) {
-        append(timeMs, key, key);
-    }
-
     /// Adds a bin whose output goes to `observer`, and then to its holding.
     public Holding hold(int number, BooleanSupplier isCold, Consumer<Output> observer) {
         MapCells cells = new MapCells();

@@ -21,7 +21,6 @@ final class RecordView implements LogRecord {
     private final Slice value = new Slice();
     private final Slice header = new Slice();
     private @Nullable Stored shown;
-    private boolean isLasting;
 
     RecordView show(Stored record) {
         if (shown == null || shown.offset() != record.offset()) {
@@ -30,7 +29,6 @@ final class RecordView implements LogRecord {
             buffer.putByte(JUNK);
             place(record.payload().key(), key);
             place(record.payload().value(), value);
-            key.set(buffer.array(), key.offset(), key.length());
         }
         return this;
     }
@@ -46,18 +44,6 @@ final class RecordView implements LogRecord {
             buffer.putBytes(bytes);
         }
         return into.set(buffer.array(), at, bytes == null ? -1 : bytes.length);
-    }
-
-    /// A view that is never overwritten.
-    static RecordView lasting(Stored record) {
-        RecordView view = new RecordView();
-        view.isLasting = true;
-        return view.show(record);
-    }
-
-    @Override
-    public boolean isBare() {
-        return isLasting && shown().payload().headers().isEmpty();
     }
 
     private Stored shown() {

@@ -54,9 +54,6 @@ public final class Cursor implements BinCursor, AutoCloseable {
     /// Nobody waits for a standby, and large batches cost its thread and the brokers less.
     private static final long STANDBY_GATHER_MS = 50;
 
-    /// No batch begins for so long after a checkpoint has had to wait. It outlasts a duty cycle.
-    private static final long SETTLING_MS = 200;
-
     /// Hears of the handoff records that a cursor meets.
     public interface Listener {
         void onHandoff(Cursor cursor, Control.Handoff handoff);
@@ -111,7 +108,6 @@ public final class Cursor implements BinCursor, AutoCloseable {
     private long loadedMs;
     /// When it last stood at the lane's end.
     private long levelMs = Long.MIN_VALUE / 2;
-    private long settlingAwaitedMs = Long.MIN_VALUE / 2;
     private @Nullable String gap;
 
     public Cursor(WriterContext context, LaneId lane, BinRunner runner, Listener listener, Checkpoint start) {
@@ -262,10 +258,9 @@ public final class Cursor implements BinCursor, AutoCloseable {
     /// change nothing but their bins, and go straight there.
     private void read(LogReader records, long limit, long presentMs) {
         boolean followsPlain = false;
-        boolean mayBatch = isWarm && !mayDefer && isBehind() && context.clock().nowMs() - settlingAwaitedMs > SETTLING_MS;
         long lastStampMs = 0;
         while (quantum.remains()) {
-            if (!order.waits() && dispatcher.batches.nextNeeded(position + 1) == position + 1) {
+            if (!order.waits()) {
                 dispatcher.prepare(records);
             }
             LogRecord record = records.peek();
@@ -287,14 +282,9 @@ public final class Cursor implements BinCursor, AutoCloseable {
             quantum.spendOnPassing(record);
             followsPlain = isPlain && timeMs() < runner.cutMs();
             isMidRecord = false;
-            if (mayBatch && followsPlain && !keepsEvents()) {
-                mayBatch = dispatcher.batches.run(records, record, timeMs(), limit);
-            }
-            long needed = Math.min(dispatcher.batches.nextNeeded(++position), limit);
-            records.skipTo(needed);
-            if (needed > position) {
-                position = needed;
-            } else if (position == dispatcher.appliedThrough() + 1) {
+            position++;
+            records.advance();
+            if (position == dispatcher.appliedThrough() + 1) {
                 return; // It is settled here, which a checkpoint may be waiting for.
             }
         }
@@ -560,7 +550,6 @@ public final class Cursor implements BinCursor, AutoCloseable {
     /// Has no bin go further ahead of it in its next slice than a single detour takes it.
     public void awaitSettling() {
         dispatcher.setSettlingAwaited(true);
-        settlingAwaitedMs = context.clock().nowMs();
     }
 
     @Override

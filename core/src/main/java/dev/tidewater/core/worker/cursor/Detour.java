@@ -174,21 +174,12 @@ final class Detour {
         return isBarred || runner.passesOver(record) || mayBeginToWait ? Long.MAX_VALUE : atMs;
     }
 
-    long timeAt(LogRecord record, long beforeMs) {
-        return timeAt(record, beforeMs, upgrades, stamps, runner);
-    }
-
-    /// Whether a plain event has the time of the one just before it, whose stamp it shares.
-    boolean isAlike(LogRecord event, long beforeMs) {
-        return stamps == null || stamps.isSound(event, beforeMs);
-    }
-
-    static boolean isTick(LogRecord record) {
+    private static boolean isTick(LogRecord record) {
         return Control.isIn(record) && record.value().isNull();
     }
 
     private void pass(LogRecord record) {
-        timeMs = timeAt(record, timeMs);
+        timeMs = timeAt(record, timeMs, upgrades, stamps, runner);
         Holding holding = isTick(record) ? null : members.get(runner.binOf(record));
         if (holding == null || hasApplied(holding, record)) {
             return;
@@ -198,7 +189,10 @@ final class Detour {
             lookahead.reach(record.offset());
         }
         Holding.Copy copy = requireNonNull(holding.copy());
-        if (copy.blockedAt != begunAt && timeMs != Long.MAX_VALUE && applyAhead(holding, record, timeMs, isFresh)) {
+        if (copy.blockedAt != begunAt && timeMs != Long.MAX_VALUE && apply(holding, copy, record)) {
+            copy.aheadThrough = record.offset();
+            copy.aheadMs = timeMs;
+            appliedThrough = Math.max(appliedThrough, record.offset());
             itemsLeft -= runner.lastItems();
             timeMs = itemsLeft > 0 ? timeMs : Long.MAX_VALUE;
         } else {
@@ -210,16 +204,9 @@ final class Detour {
     }
 
     /// No timer runs here, since the cursor may yet be settled before its time.
-    boolean applyAhead(Holding holding, LogRecord record, long atMs, boolean mayPassWindows) {
-        Holding.Copy copy = requireNonNull(holding.copy());
-        boolean isApplied = copy.bin.nextDueMs() > atMs
-                ? applier.apply(holding, record, atMs)
-                : mayPassWindows && passer.apply(holding, record, atMs);
-        if (isApplied) {
-            copy.aheadThrough = record.offset();
-            copy.aheadMs = atMs;
-            appliedThrough = Math.max(appliedThrough, copy.aheadThrough);
-        }
-        return isApplied;
+    private boolean apply(Holding holding, Holding.Copy copy, LogRecord record) {
+        return copy.bin.nextDueMs() > timeMs
+                ? applier.apply(holding, record, timeMs)
+                : isFresh && passer.apply(holding, record, timeMs);
     }
 }

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /// Takes a cursor's data records to their bins: in turn, ahead of timers that are due, or on a [Detour].
 final class Dispatcher {
-    final BatchRun batches;
     private final Stage stage;
     private final BinRunner runner;
     private final Upgrades upgrades;
@@ -42,7 +41,6 @@ final class Dispatcher {
         this.lookahead = new Lookahead(new TimerPrefetcher(runner, stage, members, timetable), this::isToBeApplied);
         this.detour = new Detour(
                 runner, upgrades, stamps, lookahead, members, quantum, this::applyAt, this::applyPastWindows);
-        this.batches = new BatchRun(runner, members, detour, quantum, stage.binsPerLane());
     }
 
     private boolean isToBeApplied(LogRecord record) {
@@ -136,7 +134,6 @@ final class Dispatcher {
 
     void onBinAdded() {
         detour.beginAgain();
-        batches.forget();
     }
 
     private boolean applyAt(Holding holding, LogRecord record, long atMs) {

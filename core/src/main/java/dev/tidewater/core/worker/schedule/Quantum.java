@@ -46,11 +46,6 @@ public final class Quantum {
         return Math.ceilDiv(skips, SKIPS_PER_ITEM);
     }
 
-    /// The part of a turn's longest time that has passed.
-    public double timeUsed() {
-        return (double) (clock.nowNs() - grantedNs) / Scheduler.LONGEST_NS;
-    }
-
     public boolean isUsed() {
         return skips < grantedSkips;
     }
