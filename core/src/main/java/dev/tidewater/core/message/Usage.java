@@ -33,7 +33,7 @@ public record Usage(List<LaneCounts> counts, List<StageUsage> stages, Map<String
     /// A sink's records over the same time.
     ///
     /// @param perSecondByMs by how long it took from their logical time until they were acknowledged
-    /// @param lastP99Ms of that time, since the last report alone; 0 if it has had no records
+    /// @param lastP99Ms of that time, for the records since it was last given; 0 if those are too few
     /// @param closing null unless its records come in long and regular bursts
     public record SinkUsage(
             Map<Long, Float> perSecondByMs,

@@ -15,6 +15,9 @@ final class ClosingMeter {
     /// A shorter burst is not worth keeping out of.
     private static final long LEAST_MS = 50;
 
+    /// Bursts that come sooner are the batches of a backlog.
+    private static final long LEAST_PERIOD_MS = 1_000;
+
     private static final int KEPT_BURSTS = 256;
 
     private record Burst(long timeMs, int samples, long records, long lastsMs) {
@@ -24,9 +27,11 @@ final class ClosingMeter {
     }
 
     private final NavigableMap<Long, Burst> bursts = new TreeMap<>();
+    private long presentMs;
 
     /// Takes in a sample that stands for so many records.
     void add(long timeMs, long records, long latencyMs) {
+        presentMs = timeMs + latencyMs;
         bursts.merge(timeMs, new Burst(timeMs, 1, records, latencyMs), Burst::plus);
     }
 
@@ -53,6 +58,8 @@ final class ClosingMeter {
         Burst last = large.getFirst();
         Burst before = large.getLast();
         long lastsMs = Math.max(last.lastsMs(), before.lastsMs());
-        return lastsMs < LEAST_MS ? null : new Closing(last.timeMs(), last.timeMs() - before.timeMs(), lastsMs);
+        long periodMs = last.timeMs() - before.timeMs();
+        boolean isRegular = periodMs >= LEAST_PERIOD_MS && presentMs - last.timeMs() < 2 * periodMs;
+        return isRegular && lastsMs >= LEAST_MS ? new Closing(last.timeMs(), periodMs, lastsMs) : null;
     }
 }

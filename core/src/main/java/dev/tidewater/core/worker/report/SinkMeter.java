@@ -10,6 +10,8 @@ import org.HdrHistogram.Histogram;
 final class SinkMeter {
     /// Latencies keep so many leading bits, and so are at most an eighth too high.
     private static final int LATENCY_BITS = 4;
+    /// The slowest of fewer says little, so a quiet sink's are kept for a later report.
+    private static final int LEAST_RECORDS = 20;
 
     private final RecentSums<Long> recent = new RecentSums<>();
     private final Histogram sinceReport = new Histogram(2);
@@ -28,8 +30,11 @@ final class SinkMeter {
         recent.endPeriod();
         Map<Long, Float> rates = new TreeMap<>();
         recent.all().forEach((ms, sum) -> rates.put(ms, (float) (sum.amount() / seconds)));
-        long p99Ms = sinceReport.getValueAtPercentile(99);
-        sinceReport.reset();
+        long p99Ms = 0;
+        if (sinceReport.getTotalCount() >= LEAST_RECORDS) {
+            p99Ms = sinceReport.getValueAtPercentile(99);
+            sinceReport.reset();
+        }
         return new Usage.SinkUsage(rates, p99Ms, closings.take());
     }
 }

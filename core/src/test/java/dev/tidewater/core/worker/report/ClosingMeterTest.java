@@ -33,6 +33,15 @@ class ClosingMeterTest {
         assertThat(meter.take()).isNull();
     }
 
+    @Test
+    void burstsThatHaveStoppedComingAreForgotten() {
+        burst(1_000, 10, 500);
+        burst(3_000, 10, 500);
+        assertThat(meter.take()).isEqualTo(new Closing(3_000, 2_000, 500));
+        meter.add(7_000, 1, 5);
+        assertThat(meter.take()).isNull();
+    }
+
     private void burst(long timeMs, long weight, long lastsMs) {
         for (int sample = 1; sample <= 20; sample++) {
             meter.add(timeMs, weight, lastsMs * sample / 20);
