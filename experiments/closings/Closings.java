@@ -26,6 +26,7 @@ import org.HdrHistogram.Histogram;
 /// -Dvehicles, -Drate, -Dbins, -Dseed, -Dclosings; -Dformat=2 keeps windows in cells; -Dtimers=true is the job with
 /// timers of its own; -Dextra=NS is spent on each event as the Kafka client would; with -Dcold=N one
 /// read in about N waits for -Dread=MS. The version in c0b8177 fits the builds from 15919c8 to f81d69d.
+/// -Dundrafted=true closes windows without drafts.
 /// With -Dcpu=true the clock is the thread's processor time, which suits a busy machine but is slow to read.
 /// Bulk work is counted in processor time either way.
 public final class Closings {
@@ -45,6 +46,7 @@ public final class Closings {
         public Slice key() { return key; }
         public Slice value() { return value; }
         public Slice header(byte[] name) { return null; }
+        public Headers headers() { throw new UnsupportedOperationException(); }
     }
 
     static final class Lane implements LogReader {
@@ -173,6 +175,7 @@ public final class Closings {
             offsetNs -= extraNs * (input.position - before);
             long eventsEndNs = nowNs(), allocated = -THREADS.getCurrentThreadAllocatedBytes(), cpuNs = -THREADS.getCurrentThreadCpuTime();
             scheduler.submit(Share.TIMERS, cursor::advanceTimers);
+            if (!Boolean.getBoolean("undrafted")) scheduler.submit(Share.DRAFTS, cursor::advanceDrafts);
             combiner.submit();
             worked = scheduler.endCycle(scheduler.runRound() || worked);
             long endNs = nowNs();
@@ -180,7 +183,7 @@ public final class Closings {
             allocated += THREADS.getCurrentThreadAllocatedBytes();
             pausedNs = rawNs();
             if (sentMs >= fromMs) {
-                if (counts[windows] < 48 && cpuNs > 100_000) { addingNs += cpuNs; addingBytes += allocated; }
+                if (counts[windows] < 48 && sentMs % 10_000 >= 2_000 && cpuNs > 100_000) { addingNs += cpuNs; addingBytes += allocated; }
                 eventNs += eventsEndNs - startNs;
                 events += input.position - before;
                 busyNs += endNs - startNs;

@@ -36,6 +36,11 @@ public final class AgendaBudget {
         return hasEnough;
     }
 
+    /// Whether it would be no more than half used with so much more. What only saves time may take no more.
+    boolean hasSpare(long bytes) {
+        return usedBytes() + bytes <= Math.min(limitBytes, Integer.MAX_VALUE) / 2;
+    }
+
     void takeBack(long bytes) {
         lentBytes -= bytes;
     }

@@ -671,6 +671,13 @@ public final class BinRunner {
         return dueRunner.apply(bin, limit, hasTime);
     }
 
+    /// Drafts up to `limit` of the windows that close by a time, in tables that have at least `leastRows`. Returns
+    /// how many, which is 0 if no more are worth it. It takes a later `throughMs` for a table to be judged again.
+    public int draft(Bin bin, long throughMs, int leastRows, int limit, BooleanSupplier hasTime) {
+        WindowTable table = bin.windows.nextToDraft(throughMs, leastRows);
+        return table == null ? 0 : dueRunner.closer.draft(bin, table, limit, hasTime);
+    }
+
     /// Runs up to `limit` of the timers and records that wait until `throughMs` to no effect, so that their cold cells
     /// are fetched together.
     public Rehearsed rehearseDue(Bin bin, long throughMs, int limit, BooleanSupplier hasTime) {

@@ -131,6 +131,19 @@ final class Committer {
     /// Commits a step that has succeeded, and has no other effects.
     void commitOutputs(Bin bin, @Nullable ByteWriter kept) {
         rejectsInARow = rejectedRecords;
+        produceOutputs(bin, kept);
+    }
+
+    /// The same for an input whose outputs were kept when it was rehearsed.
+    void commitKept(Bin bin, long timeMs, ByteReader kept) {
+        rejectsInARow = rejectedRecords;
+        while (kept.remaining() > 0) {
+            produceKept(bin, timeMs, kept);
+        }
+    }
+
+    /// Hands the step's outputs to the bin, or only writes them to `kept` if that is given.
+    void produceOutputs(Bin bin, @Nullable ByteWriter kept) {
         Effects.Pairs outputs = step.effects.outputs;
         output.note.set(prefix.array(), 0, -1);
         for (int i = 0; i < outputs.size(); i++) {
@@ -160,7 +173,8 @@ final class Committer {
     /// Produces the next of some outputs that were kept.
     void produceKept(Bin bin, long timeMs, ByteReader kept) {
         output.readContent(kept);
-        produce(bin, output.channel, timeMs, null);
+        output.timeMs = timeMs;
+        emit(bin, kept.getInt());
     }
 
     /// Produces a record as it came, with a note for its header.
@@ -225,11 +239,18 @@ final class Committer {
     private void produce(Bin bin, int channel, long timeMs, int keyHash, @Nullable ByteWriter kept) {
         output.channel = channel;
         output.timeMs = timeMs;
-        output.offset = offset;
         if (kept != null) {
             output.writeContent(kept);
-        } else if (!splice.isSilentAt(timeMs) || stage.channels().get(channel) instanceof Channel.Exchange) {
-            bin.produce(output, hashOfOutput(keyHash));
+            kept.putInt(hashOfOutput(keyHash));
+        } else {
+            emit(bin, hashOfOutput(keyHash));
+        }
+    }
+
+    private void emit(Bin bin, int hash) {
+        output.offset = offset;
+        if (!splice.isSilentAt(output.timeMs) || stage.channels().get(output.channel) instanceof Channel.Exchange) {
+            bin.produce(output, hash);
         }
     }
 

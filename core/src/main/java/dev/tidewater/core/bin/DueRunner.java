@@ -27,7 +27,7 @@ final class DueRunner {
     private final Programs programs;
     private final Step step;
     private final Committer committer;
-    private final WindowCloser closer;
+    final WindowCloser closer;
     private final Entries entry = new Entries();
     private final Consumer<ByteWriter> entryCause = entry.cause::copyTo;
     private final ByteWriter kept = new ByteWriter();

@@ -377,6 +377,15 @@ final class Program {
         return suspects.mayInclude() ? suspects.run(call) : suspects.judge(step.guard.run(call), call);
     }
 
+    /// The same as a rehearsal. Returns whether the call was made, and has run to its end.
+    boolean rehearse(Runnable call) {
+        if (suspects.mayInclude()) {
+            return false;
+        }
+        Throwable thrown = step.guard.run(call);
+        return suspects.judge(thrown, call) == null && thrown == null && !step.isCold;
+    }
+
     private Object decodeValue(Slice value) {
         if (tombstone != null && value.isNull()) {
             return tombstone.apply(step.key);

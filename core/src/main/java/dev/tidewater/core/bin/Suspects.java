@@ -82,6 +82,11 @@ public final class Suspects {
         return step.timeMs <= latestMs && step.timeMs <= latestByBin.getOrDefault(binOfStep(), Long.MIN_VALUE);
     }
 
+    /// The same for any input of a time.
+    boolean mayIncludeAnyAt(long timeMs) {
+        return timeMs <= latestMs;
+    }
+
     /// Runs the step that has begun, unless it waits or is rejected. Returns why it is rejected, or null.
     @Nullable
     String run(Runnable call) {

@@ -1,5 +1,6 @@
 package dev.tidewater.core.bin;
 
+import dev.tidewater.core.wire.ByteReader;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.bin.WindowTable.Window;
 import dev.tidewater.core.log.Slice;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Rows that feed no keyed function touch no state. So a table's rows share one step, and only their outputs are
 /// committed, until one fails. Each is still a call of its own to the guard, which can so name a row that hangs.
+/// Such rows can also be rehearsed before their time, and then close from their [Draft].
 final class WindowCloser {
     private static final Slice NO_VALUE = new Slice();
 
@@ -25,6 +27,8 @@ final class WindowCloser {
     private final Committer committer;
     private final Slice key = new Slice();
     private final Slice total = new Slice();
+    private final ByteWriter drafted = new ByteWriter();
+    private final ByteReader outputs = new ByteReader();
     private final ByteWriter timer = new ByteWriter();
     private final Consumer<ByteWriter> cause = this::writeCause;
     private Window window = new Window(0, 0, 0, 0);
@@ -48,6 +52,10 @@ final class WindowCloser {
             if ((nextTimer != null && !hasRowBefore(bin, nextTimer)) || (done > 0 && !hasTime.getAsBoolean())) {
                 break;
             }
+            if (closeFromDraft(bin, table)) {
+                bin.windows.removeFirst();
+                continue;
+            }
             String rejection = table.equals(begun) ? runNext(table, table.head()) : run(bin, table, table.head());
             if (isApart && rejection == null && !step.isCold) {
                 step.profiler.onCommit();
@@ -62,6 +70,62 @@ final class WindowCloser {
             bin.windows.removeFirst();
         }
         return done;
+    }
+
+    /// Returns false if the table's head has to be run.
+    private boolean closeFromDraft(Bin bin, WindowTable table) {
+        Draft draft = table.draft;
+        long timeMs = table.window.closingMs();
+        boolean isDrafted = draft != null
+                && draft.program.equals(programs.at(timeMs))
+                && !programs.suspects.mayIncludeAnyAt(timeMs)
+                && draft.findHead(table, table.total(table.head(), total), outputs);
+        if (isDrafted) {
+            committer.commitKept(bin, timeMs, outputs);
+        }
+        return isDrafted;
+    }
+
+    /// Adds up to `limit` rows to a table's draft, and returns the items done. The draft ends at a row that fails.
+    int draft(Bin bin, WindowTable table, int limit, BooleanSupplier hasTime) {
+        Draft draft = table.draft != null ? table.draft : beginDraft(table);
+        draft.isEnded |= !draft.program.equals(programs.at(table.window.closingMs()));
+        int done = 0;
+        step.isRehearsal = true;
+        while (!draft.isEnded && done < limit && (done == 0 || hasTime.getAsBoolean())) {
+            int row = table.sortedRow(draft.next++);
+            draft.isEnded = row < 0 || (!table.isRemoved(row) && !addRow(bin, table, draft, row, done++ == 0));
+        }
+        step.isRehearsal = false;
+        Buffers.trim(drafted);
+        return Math.max(done, 1);
+    }
+
+    /// What shared tables will hold at the closing time is not known yet.
+    private Draft beginDraft(WindowTable table) {
+        Draft draft = new Draft(programs.at(table.window.closingMs()));
+        draft.isEnded = !draft.program.closesApart(table.window.node()) || !draft.program.layout.tableLogs().isEmpty();
+        table.draft = draft;
+        table.sort();
+        return draft;
+    }
+
+    /// Returns false if the row fails, or the draft has no room for it.
+    private boolean addRow(Bin bin, WindowTable table, Draft draft, int row, boolean isFirstOfStep) {
+        if (isFirstOfStep) {
+            begin(bin, table, row);
+        } else {
+            goOnWith(table, row);
+        }
+        if (!program.rehearse(closing)) {
+            return false;
+        }
+        drafted.truncate(0);
+        committer.produceOutputs(bin, drafted);
+        if (draft.heapBytes() == 0) {
+            bin.windows.lend(draft, (long) table.size() * (Draft.entryBytes(total, drafted) + Long.BYTES));
+        }
+        return draft.add(row, total, drafted);
     }
 
     /// A rejected result's total is the only copy, so it stays in its cell, unless a later window has that. Returns
@@ -103,20 +167,28 @@ final class WindowCloser {
 
     /// Returns why the row is rejected, or null. Nothing reaches the bin yet.
     private @Nullable String run(Bin bin, WindowTable table, int row) {
+        begin(bin, table, row);
+        return program.run(closing);
+    }
+
+    private void begin(Bin bin, WindowTable table, int row) {
         window = table.window;
         step.begin(bin, window.closingMs(), table.key(row, key));
         step.cause = cause;
         program = programs.at(window.closingMs());
         closing = program.closingOf(window, table.total(row, total));
         isApart = program.closesApart(window.node());
-        return program.run(closing);
     }
 
     /// The same within the step of an earlier row of the table, which had no effects but outputs.
     private @Nullable String runNext(WindowTable table, int row) {
+        goOnWith(table, row);
+        return program.run(closing);
+    }
+
+    private void goOnWith(WindowTable table, int row) {
         step.goOnWith(table.key(row, key));
         table.total(row, total);
-        return program.run(closing);
     }
 
     private void writeCause(ByteWriter out) {

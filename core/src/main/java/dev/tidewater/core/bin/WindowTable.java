@@ -1,5 +1,6 @@
 package dev.tidewater.core.bin;
 
+import org.jspecify.annotations.Nullable;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Slice;
 import java.util.Arrays;
@@ -20,6 +21,8 @@ final class WindowTable {
     private static final int ROW_MASK = (1 << ROW_BITS) - 1;
     private static final int REMOVED = 255;
     private static final int LENGTH_BYTES = 3;
+    private static final int CACHE_LINE_BYTES = 64;
+    private static final int SETTLED_ROWS_PER_WRITE = 32;
     private static final int BYTES_PER_DIGIT = (Long.SIZE - ROW_BITS) / Byte.SIZE;
 
     /// What a table's windows share.
@@ -47,6 +50,9 @@ final class WindowTable {
     /// Its number in the bin's [WindowIndex].
     int number;
 
+    @Nullable
+    Draft draft;
+
     private byte[] rows;
     private int length;
     /// Of the rows that have not been removed.
@@ -56,7 +62,17 @@ final class WindowTable {
     /// Once it is sorted: its rows in their order, in the low bits.
     private long[] order = {};
 
+    /// Its length when it was sorted.
+    private int sortedLength;
+
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
+    private int touched;
+
     private int closed;
+    /// How many totals have been written since it was last judged, and which pass did that.
+    private int writes;
+
+    private long judgedPass;
 
     WindowTable(Window window) {
         this(window, new byte[0]);
@@ -117,6 +133,7 @@ final class WindowTable {
     }
 
     private void write(int roomAt, Slice total) {
+        writes++;
         rows[roomAt + 1] = (byte) total.length();
         System.arraycopy(total.array(), total.offset(), rows, roomAt + 2, total.length());
     }
@@ -185,8 +202,31 @@ final class WindowTable {
         return rows.length;
     }
 
-    /// Readies it for closing. It takes no more rows.
+    /// Whether hardly any rows have changed since an earlier pass asked. Each pass may ask once.
+    boolean hasSettled(long pass) {
+        if (pass == judgedPass) {
+            return false;
+        }
+        boolean hasSettled = writes <= size / SETTLED_ROWS_PER_WRITE;
+        judgedPass = pass;
+        writes = 0;
+        return hasSettled;
+    }
+
+    /// The row that had a place in the order when it was sorted, or -1 after the last.
+    int sortedRow(int place) {
+        return place < order.length ? (int) order[place] & ROW_MASK : -1;
+    }
+
+    /// Puts its rows in order, unless they still are. None may have closed.
     void sort() {
+        if (order.length == size && sortedLength == length) {
+            for (int at = 0; at < length; at += CACHE_LINE_BYTES) {
+                touched += rows[at]; // Loading them in a row is far quicker than in the order of their keys.
+            }
+            return;
+        }
+        sortedLength = length;
         order = new long[size];
         for (int row = firstRow(), i = 0; row >= 0; row = rowAfter(row)) {
             order[i++] = row;
@@ -241,7 +281,7 @@ final class WindowTable {
                 : Long.compare(window.startMs, other.window.startMs);
     }
 
-    private boolean isRemoved(int row) {
+    boolean isRemoved(int row) {
         return byteAt(roomAt(row) + 1) == REMOVED;
     }
 

@@ -164,6 +164,30 @@ final class WindowTables {
         return closing.isEmpty() && count < Moment.CROWDED_ENTRIES;
     }
 
+    /// A table that closes by a time and whose [Draft] is unfinished, or is worth beginning. Null if there is none.
+    @Nullable
+    WindowTable nextToDraft(long throughMs, int leastRows) {
+        if (rows < leastRows) {
+            return null;
+        }
+        for (WindowTable table : unsorted.values()) {
+            if (table.window.closingMs() > throughMs) {
+                break;
+            }
+            if (table.draft != null ? !table.draft.isEnded : table.size() >= leastRows && table.hasSettled(throughMs)) {
+                return table;
+            }
+        }
+        return null;
+    }
+
+    /// Gives a draft its memory, if the budget has that to spare.
+    void lend(Draft draft, long bytes) {
+        if (budget.hasSpare(bytes) && borrow((int) bytes)) {
+            draft.reserve((int) bytes);
+        }
+    }
+
     /// Sorts a further table of those for [#nextTurn], which must be due. Returns the work done, in rows, which is 0 if
     /// all were sorted already.
     int sortStep() {
@@ -210,7 +234,8 @@ final class WindowTables {
 
     private void drop(WindowTable table) {
         index.remove(table, rows);
-        repay(TABLE_OVERHEAD_BYTES + table.arrayBytes());
+        repay(TABLE_OVERHEAD_BYTES + table.arrayBytes() + (table.draft == null ? 0 : table.draft.heapBytes()));
+        table.draft = null;
         if (closing.isEmpty()) {
             nextTurn = unsorted.isEmpty()
                     ? Turn.NEVER

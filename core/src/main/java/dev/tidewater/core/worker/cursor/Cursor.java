@@ -73,7 +73,8 @@ public final class Cursor implements BinCursor, AutoCloseable {
 
     private final Timetable timetable;
     private final Dispatcher dispatcher;
-    private final TimerSorter timerSorter;
+    private final Preparation sorting;
+    private final Preparation drafting;
     private final Cutter cutter;
     private final SourceClock clock;
     private final SourceOrder firstOrder;
@@ -123,7 +124,8 @@ public final class Cursor implements BinCursor, AutoCloseable {
                 : null;
         this.members = new CursorMembers(stage.binsPerLane());
         this.timetable = new Timetable(stage, runner, members, quantum, start.timeMs());
-        this.timerSorter = new TimerSorter(timetable, quantum);
+        this.sorting = Preparation.sortingTimers(timetable, quantum);
+        this.drafting = Preparation.draftingWindows(timetable, quantum, runner, context.settings().sliceItems());
         this.cutter = new Cutter(context.state(), runner, upgrades, members, timetable);
         this.dispatcher = new Dispatcher(stage, runner, upgrades, stamps, members, timetable, quantum);
         runner.setPrefetcher(context.state().prefetcher());
@@ -164,6 +166,18 @@ public final class Cursor implements BinCursor, AutoCloseable {
     /// Works off the timers that its events have passed. Beside fresh events, [#advance] leaves those to this.
     public boolean advanceTimers(int items) {
         return gap == null && passesTimers() && !isLogCongested && applyDue(items);
+    }
+
+    /// Goes on drafting the windows that close soon, and returns whether it got anywhere.
+    public boolean advanceDrafts(int items) {
+        if (gap != null || !passesTimers() || isDeferring()) {
+            return false;
+        }
+        Activity before = context.account().turnTo(Activity.TIMERS);
+        quantum.grant(items);
+        drafting.advance(timeMs());
+        context.account().turnTo(before);
+        return quantum.isUsed();
     }
 
     private boolean passesTimers() {
@@ -239,7 +253,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
         Activity before = context.account().turnTo(activity(Activity.TIMERS));
         quantum.grant(items);
         if (timetable.applyDue() && mayDefer) {
-            timerSorter.prepare(timeMs());
+            sorting.advance(timeMs());
         }
         context.account().turnTo(before);
         return quantum.isUsed();

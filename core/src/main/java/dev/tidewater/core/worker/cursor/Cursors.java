@@ -117,6 +117,7 @@ public final class Cursors implements AutoCloseable {
             }
             if (cursor.isPrompt() && !cursor.isInExchange()) {
                 scheduler.submit(Share.TIMERS, cursor::advanceTimers);
+                scheduler.submit(Share.DRAFTS, cursor::advanceDrafts);
             }
             if (isUrgentReplay(cursor)) {
                 scheduler.submit(Share.REPLAYS, items -> replay(cursor, items));

@@ -12,6 +12,8 @@ public enum Share {
     REPLAYS(1_000),
     /// The sources' timers and windows that events can pass, and the totals of what they send.
     TIMERS(1_000),
+    /// Working out the results of windows that will close soon.
+    DRAFTS(250),
     /// Bins that catch up for a move, while their owner still sends for them.
     FOLLOWERS(250),
     /// These get their slice only in a duty cycle that has had no other work.
