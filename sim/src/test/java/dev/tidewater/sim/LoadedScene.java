@@ -1,5 +1,7 @@
 package dev.tidewater.sim;
 
+import dev.tidewater.api.Windowed;
+import dev.tidewater.api.KeyedStream;
 import static dev.tidewater.sim.world.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -49,6 +51,8 @@ final class LoadedScene implements AutoCloseable {
         /// The answering function has a timer for each key, and all fall due together.
         TIMERS,
         WINDOWS,
+        /// A later stage counts those windows, in windows that close at the same times.
+        LATER_WINDOWS,
         LATER_STAGE
     }
 
@@ -70,15 +74,23 @@ final class LoadedScene implements AutoCloseable {
             answers.map(String::valueOf).sink(ANSWERS, Codecs.strings());
             var extras = switch (load.extra()) {
                 case NOTHING, TIMERS -> both.fromTimers();
-                case WINDOWS ->
-                    answers.window("count", Windows.tumbling(Duration.ofMillis(CLOSING_MS)), Aggregate.count())
-                            .map(window -> {
-                                spend.accept(load.dueNs());
-                                return window.endMs();
-                            });
+                case WINDOWS -> closings(answers);
+                case LATER_WINDOWS ->
+                    closings(answers)
+                            .keyBy("all", _ -> "all", Codecs.strings(), Codecs.longs())
+                            .window("total", Windows.tumbling(Duration.ofMillis(CLOSING_MS)), Aggregate.count())
+                            .map(Windowed::endMs);
                 case LATER_STAGE -> answers.keyBy("again", String::valueOf, Codecs.strings(), Codecs.longs());
             };
             extras.map(String::valueOf).sink(EXTRAS, Codecs.strings());
+        }
+
+        private KeyedStream<String, Long> closings(KeyedStream<String, Long> answers) {
+            return answers.window("count", Windows.tumbling(Duration.ofMillis(CLOSING_MS)), Aggregate.count())
+                    .map(window -> {
+                        spend.accept(load.dueNs());
+                        return window.endMs();
+                    });
         }
 
         private KeyedFunction<String, String, Long> answer() {

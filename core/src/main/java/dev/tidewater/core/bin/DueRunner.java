@@ -72,9 +72,10 @@ final class DueRunner {
         if (bin.windows.nextTurn() < bin.agenda.nextTurn()) {
             return closeRows(bin, null, limit, hasTime);
         }
+        long turn = bin.agenda.nextTurn(); // A page may turn out to begin with a later one.
         int light = bin.agenda.prepareFirst();
         Moment moment = bin.agenda.first();
-        if (moment == null || bin.windows.nextTurn() < bin.agenda.nextTurn()) {
+        if (moment == null || turn < bin.agenda.nextTurn()) {
             return light;
         }
         if (bin.windows.nextTurn() == bin.agenda.nextTurn()

@@ -55,6 +55,12 @@ public sealed interface Control {
         private static final int KIND = 7;
     }
 
+    /// A [TermFrontier] that makes the timers of `timeMs` due too. They come before the records of that time, which
+    /// may take long to arrive when the senders' own windows close.
+    record TimersDue(long timeMs, long term) implements Control {
+        private static final int KIND = 20;
+    }
+
     /// A bridge's [Frontier], after which the lane passes over what ferries write before the fifth format.
     record FencingFrontier(long timeMs) implements Control {
         private static final int KIND = 12;
@@ -80,6 +86,7 @@ public sealed interface Control {
     default boolean isFrontier() {
         return this instanceof Frontier
                 || this instanceof FencingFrontier
+                || this instanceof TimersDue
                 || (this instanceof TermFrontier(long timeMs, long _) && timeMs > 0);
     }
 
@@ -98,6 +105,11 @@ public sealed interface Control {
             }
             case TermFrontier(long timeMs, long term) -> {
                 out.putByte(TermFrontier.KIND);
+                out.putVarint(timeMs);
+                out.putVarint(term);
+            }
+            case TimersDue(long timeMs, long term) -> {
+                out.putByte(TimersDue.KIND);
                 out.putVarint(timeMs);
                 out.putVarint(term);
             }
@@ -156,6 +168,7 @@ public sealed interface Control {
         return switch (kind) {
             case Frontier.KIND -> new Frontier(timeMs);
             case TermFrontier.KIND -> new TermFrontier(timeMs, in.getVarint());
+            case TimersDue.KIND -> new TimersDue(timeMs, in.getVarint());
             case FencingFrontier.KIND -> new FencingFrontier(timeMs);
             case Await.KIND -> new Await();
             case Proceed.KIND -> new Proceed();

@@ -208,10 +208,20 @@ public final class Worker implements AutoCloseable {
         if (worked) {
             meter.addBusy(context.clock().nowNs() - startNs);
         }
-        if (heartbeats.isFollowing()) {
+        if (heartbeats.isFollowing() && !(worked && isClosing())) {
             scheduler.submit(Share.STANDBYS, standbys);
         }
         return scheduler.endCycle(worked);
+    }
+
+    /// Whether a crowd of timers has just fallen due. Standbys can wait for that long and still be warm.
+    private boolean isClosing() {
+        for (LaneWorker lane : lanes) {
+            if (lane.cursors.hasDeferredForLess(WorkerMessage.Followed.WARM_MS / 4)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private boolean runRounds() {

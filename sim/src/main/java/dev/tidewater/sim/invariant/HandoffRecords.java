@@ -54,7 +54,7 @@ public final class HandoffRecords {
                                 lane,
                                 (_, before) -> requireNonNullElse(before, ExchangeTime.START)
                                         .after(control))
-                        .timeMs();
+                        .untouchedMs();
         };
         long nowMs = untouchedMs.merge(lane, byRecordMs, Math::max);
         if (control instanceof Control.Handoff(var bins, int generation, long timeMs)) {

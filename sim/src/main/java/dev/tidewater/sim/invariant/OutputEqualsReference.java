@@ -167,7 +167,7 @@ public final class OutputEqualsReference implements Invariant {
         ExchangeTime time = exchangeTimes.getOrDefault(lane, ExchangeTime.START).after(control);
         exchangeTimes.put(lane, time);
         if (control instanceof Control.Upgrade(JobVersion version)) {
-            long fromMs = Math.max(version.fromMs(), time.timeMs());
+            long fromMs = Math.max(version.fromMs(), time.untouchedMs());
             exchangeUpgrades.add(run -> run.laterStages()
                     .upgrade(
                             new Lane(lane.stage(), lane.index()),

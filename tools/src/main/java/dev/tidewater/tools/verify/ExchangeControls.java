@@ -11,8 +11,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 /// The handoff and upgrade records of an exchange's lane, which are all that the second pass needs of it. They are read
 /// during the first pass, since a check that follows the job would afterwards find the lane trimmed.
 final class ExchangeControls {
-    /// A control record, and the lane's frontier where it lies.
-    record Placed(Control control, long frontierMs) {}
+    /// A control record, and the lane's [ExchangeTime#untouchedMs] where it lies.
+    record Placed(Control control, long untouchedMs) {}
 
     private final Scope scope;
     private final Partition partition;
@@ -72,7 +72,7 @@ final class ExchangeControls {
             version = Math.max(version, upgrade.version().number());
         }
         if (control instanceof Control.Handoff || control instanceof Control.Upgrade) {
-            found.add(new Placed(control, time.timeMs()));
+            found.add(new Placed(control, time.untouchedMs()));
         }
     }
 

@@ -126,14 +126,14 @@ final class LaterStagesCheck {
         tenures.excuseSince(read.points());
         for (ExchangeControls.Placed placed : read.found()) {
             if (placed.control() instanceof Control.Handoff handoff) {
-                tenures.onHandoff(handoff, placed.frontierMs());
+                tenures.onHandoff(handoff, placed.untouchedMs());
             } else if (placed.control() instanceof Control.Upgrade(JobVersion version)) {
                 reference.upgrade(
                         new Lane(lane.stage(), lane.index()),
                         layout.stage(lane.stage()).lanes(),
                         Homes::lane,
                         version.number(),
-                        Math.max(version.fromMs(), placed.frontierMs()),
+                        Math.max(version.fromMs(), placed.untouchedMs()),
                         scope.graphOf(version));
             }
         }

@@ -30,6 +30,18 @@ public final class ExchangeBoard {
     private volatile Notice notice = new Notice(List.of(), List.of(), List.of(), List.of());
     private volatile Map<LaneId, Long> limitsMs = Map.of();
 
+    private volatile boolean mayHurryTimers;
+
+    /// Says whether a [dev.tidewater.core.wire.Control.TimersDue] may be appended. Every node must be able to read it,
+    /// and no final savepoint may be under way, since that stops the job before the timers of its time.
+    public void allowHurriedTimers(boolean may) {
+        mayHurryTimers = may;
+    }
+
+    boolean mayHurryTimers() {
+        return mayHurryTimers;
+    }
+
     /// Keeps the frontiers of some exchanges' lanes from passing a time, and frees the others.
     public void limitFrontiers(Map<LaneId, Long> byLane) {
         limitsMs = Map.copyOf(byLane);

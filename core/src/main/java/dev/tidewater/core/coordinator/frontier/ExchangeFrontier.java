@@ -95,6 +95,9 @@ final class ExchangeFrontier {
     /// When the frontier last moved, by the wall clock.
     private long movedMs;
 
+    /// The time of the last [Control.TimersDue].
+    private long hurriedMs = Long.MIN_VALUE / 2;
+
     private boolean reported;
     private boolean behind;
 
@@ -169,6 +172,7 @@ final class ExchangeFrontier {
         forgetAll();
         Arrays.fill(appendedMs, 0);
         highestMs = 0;
+        hurriedMs = Long.MIN_VALUE / 2;
         latestMetMs = 0;
         feeds.values().stream().flatMap(feed -> Stream.ofNullable(feed.ticker)).forEach(Ticker::forgetTimes);
     }
@@ -219,7 +223,32 @@ final class ExchangeFrontier {
             behind = true;
         }
         boolean appended = behind && append();
+        appended |= hurryTimers(reportIntervalMs, wallMs);
         return tick(reportIntervalMs, nowMs, wallMs) || appended;
+    }
+
+    /// A frontier stands at a time for as long as the senders' timers of that time fire. The exchange's own timers need
+    /// not wait for those. Returns whether it has told the lanes so.
+    private boolean hurryTimers(long reportIntervalMs, long wallMs) {
+        if (stage.kind() != Stage.Kind.EXCHANGE
+                || mayReplayHistory
+                || wallMs - movedMs < FLOWING_APPEND_MS + reportIntervalMs
+                || frontierMs - hurriedMs < IDLE_APPEND_MS
+                || !wants.containsKey(frontierMs)
+                || !board.mayHurryTimers()) {
+            return false;
+        }
+        hurriedMs = frontierMs;
+        announcedMs = Math.max(announcedMs, frontierMs);
+        behind = true;
+        for (int lane = 0; lane < lanes.size(); lane++) {
+            LaneId id = new LaneId(stage.index(), lane);
+            if (appendedMs[lane] <= frontierMs && frontierMs < board.limitMs(id)) {
+                new Control.TimersDue(frontierMs, term).appendTo(lanes.get(lane), signer, id, rollback);
+                appendedMs[lane] = frontierMs;
+            }
+        }
+        return true;
     }
 
     private void update(long nowMs) {

@@ -331,6 +331,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
         }
         long toMs = timeMs();
         SourceOrder next = order;
+        boolean areTimersDue = false;
         if (stage.kind() != Stage.Kind.EXCHANGE) {
             if (!upgrades.isLoadedThrough(Math.max(Math.max(toMs, order.stampMs()), record.timestampMs()))) {
                 return false; // That version's rules say what a misplaced record does.
@@ -340,9 +341,10 @@ public final class Cursor implements BinCursor, AutoCloseable {
                     clock.undatedThroughMs(order, next, toMs), SourceClock.timeAfter(record, control, order, next));
             mayDefer &= !next.keepsEvents();
         } else if (control != null) {
-            ExchangeTime after = new ExchangeTime(toMs, term).after(control);
+            ExchangeTime after = new ExchangeTime(toMs, term, false).after(control);
             toMs = after.timeMs();
             term = after.term();
+            areTimersDue = after.areTimersDue();
         }
         if (!upgrades.isLoadedThrough(toMs)) {
             return false;
@@ -352,7 +354,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
             return false;
         }
         timetable.moveTo(toMs, position);
-        if (!mayDefer && !timetable.applyDue()) {
+        if ((!mayDefer && !timetable.applyDue()) || (areTimersDue && !timetable.fireTimers(position))) {
             return false;
         }
         if (control instanceof Control.Handoff handoff) {
@@ -629,7 +631,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
 
     @Override
     public boolean isSettled() {
-        return !owesCopies() && !isMidRecord && frontierMs() == timeMs() && position > dispatcher.appliedThrough();
+        return !owesCopies() && !timetable.isMidMillisecond() && !isMidRecord && frontierMs() == timeMs() && position > dispatcher.appliedThrough();
     }
 
     boolean isInExchange() {
@@ -663,7 +665,11 @@ public final class Cursor implements BinCursor, AutoCloseable {
         return timetable.untouchedMs();
     }
 
+    /// The first time that it waits for its lane to reach or pass.
     public long nextDueMs() {
+        if (timetable.isMidMillisecond()) {
+            return timeMs();
+        }
         return hasStopped() ? Long.MAX_VALUE : timetable.nextDueMs();
     }
 

@@ -251,6 +251,16 @@ public final class Cursors implements AutoCloseable {
         return nearest;
     }
 
+    /// Whether events have passed timers that fell due within so much of the lane's time.
+    public boolean hasDeferredForLess(long spanMs) {
+        for (Cursor cursor : cursors) {
+            if (cursor.isDeferring() && cursor.timeMs() - cursor.frontierMs() < spanMs) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /// Whether it sends output only from a backlog, or none at all.
     public boolean isAllBehind() {
         for (Cursor cursor : cursors) {

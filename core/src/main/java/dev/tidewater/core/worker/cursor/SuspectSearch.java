@@ -63,7 +63,7 @@ final class SuspectSearch {
     /// Goes through the timers and waiting records that are due.
     static void inAgendas(BinRunner runner, Timetable timetable, BooleanSupplier hasTime) {
         if (runner.suspects().callForSearch()) {
-            long dueMs = timetable.untouchedMs() - 1;
+            long dueMs = timetable.allDueBeforeMs() - 1;
             for (Holding holding = timetable.firstDueBy(dueMs, 0);
                     holding != null && runner.suspects().hasRoom();
                     holding = timetable.firstDueBy(dueMs, holding.number + 1)) {

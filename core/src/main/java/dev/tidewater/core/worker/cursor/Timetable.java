@@ -27,11 +27,13 @@ final class Timetable {
     private final Alarms alarms;
     private final AgendaSearch search;
     private final AgendaLookahead lookahead;
-    /// While work is due: each value that [#untouchedMs] has taken, with the offset of the record that brought it.
+    /// While work is due: each value that [#allDueBeforeMs] has taken, with the offset of the record that brought it.
     private final TreeMap<Long, Long> triggers = new TreeMap<>();
 
     private long timeMs;
     private long frontierMs;
+    /// The latest time whose timers an exchange has begun to fire before its frontier passed it.
+    private long firedMs = Long.MIN_VALUE;
     /// The time whose timers are being worked off, and how many have been.
     private long headMs = -1;
 
@@ -65,9 +67,31 @@ final class Timetable {
         return frontierMs == timeMs ? frontierMs : Math.min(timeMs, nextDueMs());
     }
 
-    /// The first time of which nothing is due yet. A source's timers fire at their time, and an exchange's after it.
+    /// The first time of which nothing is due yet. A source's timers fire at their time, and an exchange's after it,
+    /// unless its lane says otherwise.
     long untouchedMs() {
+        return isMidMillisecond() ? timeMs + 1 : allDueBeforeMs();
+    }
+
+    /// Both the timers and the waiting records before this time are due.
+    long allDueBeforeMs() {
         return isExchange ? timeMs : timeMs + 1;
+    }
+
+    /// Whether the timers of an exchange's time are due, and its records are not.
+    boolean isMidMillisecond() {
+        return firedMs == timeMs;
+    }
+
+    /// Fires those timers for the record at `offset`, once [#applyDue] is done. Returns whether all have fired.
+    boolean fireTimers(long offset) {
+        firedMs = timeMs;
+        while (alarms.firstTurn() < Turn.ofRecords(timeMs)) {
+            if (!applySome(requireNonNull(members.get(alarms.firstBin())), offset)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /// The time of the bins' first timer or waiting record, or [Long#MAX_VALUE].
@@ -83,10 +107,10 @@ final class Timetable {
     void moveTo(long toMs, long offset) {
         if (toMs > timeMs) {
             timeMs = toMs;
-            if (triggers.isEmpty() && nextDueMs() >= untouchedMs()) {
+            if (triggers.isEmpty() && nextDueMs() >= allDueBeforeMs()) {
                 frontierMs = timeMs;
             } else {
-                triggers.put(untouchedMs(), offset);
+                triggers.put(allDueBeforeMs(), offset);
             }
         }
     }
@@ -104,7 +128,7 @@ final class Timetable {
     }
 
     boolean hasDue(Holding holding) {
-        return Turn.timeMs(alarms.turnOf(holding.number)) < untouchedMs();
+        return Turn.timeMs(alarms.turnOf(holding.number)) < allDueBeforeMs();
     }
 
     /// Works off what is due, as far as the quantum and warm cells allow, and returns whether all of it is done.
@@ -112,7 +136,7 @@ final class Timetable {
         if (frontierMs == timeMs) {
             return true;
         }
-        for (long dueMs; (dueMs = nextDueMs()) < untouchedMs(); ) {
+        for (long dueMs; (dueMs = nextDueMs()) < allDueBeforeMs(); ) {
             headItems = dueMs == headMs ? headItems : 0;
             headMs = dueMs;
             if (!applySome(requireNonNull(members.get(alarms.firstBin())))) {
@@ -146,12 +170,16 @@ final class Timetable {
     }
 
     private boolean applySome(Holding holding) {
+        return applySome(holding, triggers.higherEntry(CursorMembers.binOf(holding).nextDueMs()).getValue());
+    }
+
+    private boolean applySome(Holding holding, long causeOffset) {
         if (!quantum.remains()) {
             return false;
         }
         Bin bin = CursorMembers.binOf(holding);
         int items = lookahead.prepare(holding.number, quantum.items());
-        int done = runner.applyDue(bin, triggers.higherEntry(bin.nextDueMs()).getValue(), items, hasTime);
+        int done = runner.applyDue(bin, causeOffset, items, hasTime);
         holding.countItems(quantum.spend(done));
         // A waiting source reads in bursts, so its events count when they cost time. An exchange's have counted.
         int records = bin.takeAwaitedRecords();
@@ -179,9 +207,10 @@ final class Timetable {
     void absorb(Timetable other, long offset) {
         if (timeMs != other.timeMs) {
             timeMs = Math.max(timeMs, other.timeMs);
-            triggers.put(untouchedMs(), offset);
+            triggers.put(allDueBeforeMs(), offset);
         }
         frontierMs = Math.min(frontierMs, other.frontierMs);
+        firedMs = Math.max(firedMs, other.firedMs);
         triggers.putAll(other.triggers);
     }
 }

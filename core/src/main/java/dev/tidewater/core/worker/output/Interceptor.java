@@ -9,8 +9,8 @@ public interface Interceptor {
     /// Returns whether it has taken the record.
     boolean take(int bin, int generation, Output output);
 
-    /// Has a barrier wait until it has sent all that it now keeps for some channels.
-    void holdUp(AckBarrier barrier, IntPredicate channels);
+    /// Has a barrier wait until it has sent all that it now keeps for some channels and the times before one.
+    void holdUp(AckBarrier barrier, IntPredicate channels, long beforeMs);
 
     /// Sends what it keeps of some bins at once, and nothing for them afterwards.
     void flush(BinSet bins);

@@ -253,12 +253,12 @@ public final class Outlet {
 
     /// Stands behind all that has been sent.
     public AckBarrier barrier() {
-        return barrier(all, _ -> true);
+        return barrier(all, _ -> true, Long.MAX_VALUE);
     }
 
     /// Stands behind all that bins have sent. A ferry's copies and ticks may stay unacknowledged after a loss.
     public AckBarrier binsBarrier() {
-        return barrier(used.toArray(Appender[]::new), _ -> true);
+        return barrier(used.toArray(Appender[]::new), _ -> true, Long.MAX_VALUE);
     }
 
     /// Stands behind all that some bins have sent, and hurries it. They must have stopped.
@@ -275,14 +275,15 @@ public final class Outlet {
         return new AckBarrier(prompt);
     }
 
-    public AckBarrier barrier(int channel) {
-        return barrier(appenders[channel], each -> each == channel);
+    /// Stands behind what a channel has been sent for the times before one.
+    public AckBarrier barrier(int channel, long beforeMs) {
+        return barrier(appenders[channel], each -> each == channel, beforeMs);
     }
 
-    private AckBarrier barrier(Appender[] behind, IntPredicate ofChannels) {
+    private AckBarrier barrier(Appender[] behind, IntPredicate ofChannels, long beforeMs) {
         AckBarrier barrier = new AckBarrier(behind);
         if (interceptor != null) {
-            interceptor.holdUp(barrier, ofChannels);
+            interceptor.holdUp(barrier, ofChannels, beforeMs);
         }
         return behindDoubts(barrier, ofChannels);
     }

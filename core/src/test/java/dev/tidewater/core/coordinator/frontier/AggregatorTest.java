@@ -62,6 +62,21 @@ class AggregatorTest {
     }
 
     @Test
+    void aFrontierThatStandsAtAWantedTimeMakesItsTimersDueOnceIfThatIsAllowed() {
+        board.limitFrontiers(Map.of(new LaneId(1, 1), 50L));
+        report(FIRST, ALL, 50);
+        report(SECOND, ALL, 60);
+        want(1, 50);
+        run(200);
+        assertThat(records(new LaneId(1, 0))).containsExactly(new Control.Frontier(50));
+
+        board.allowHurriedTimers(true);
+        run(2_500);
+        assertThat(records(new LaneId(1, 0))).containsExactly(new Control.Frontier(50), new Control.TimersDue(50, 0));
+        assertThat(records(new LaneId(1, 1))).containsExactly(new Control.Frontier(50));
+    }
+
+    @Test
     void aNewTermStartsWithNoReports() {
         report(1, FIRST, ALL, 90);
         board.reporters.beginTerm(7);

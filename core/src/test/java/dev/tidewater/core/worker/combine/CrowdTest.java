@@ -112,7 +112,7 @@ class CrowdTest {
 
     @Test
     void aBarrierPassesOnlyOnceTheTotalsAreAcknowledged() {
-        AckBarrier barrier = outlet.barrier(channel);
+        AckBarrier barrier = outlet.barrier(channel, Long.MAX_VALUE);
         crowd.holdUp(barrier);
         assertThat(barrier.hasPassed()).isFalse();
 
