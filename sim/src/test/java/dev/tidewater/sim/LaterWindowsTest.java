@@ -18,7 +18,8 @@ class LaterWindowsTest {
             long fromMs = scene.nowMs();
             scene.feed(16);
 
-            assertThat(scene.waitMs(LoadedScene.EXTRAS, 1, fromMs, scene.nowMs())).isLessThan(200);
+            assertThat(scene.waitMs(LoadedScene.EXTRAS, 1, fromMs, scene.nowMs()))
+                    .isLessThan(200);
         }
     }
 }

@@ -1,7 +1,5 @@
 package dev.tidewater.sim;
 
-import dev.tidewater.api.Windowed;
-import dev.tidewater.api.KeyedStream;
 import static dev.tidewater.sim.world.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -12,10 +10,12 @@ import dev.tidewater.api.Context;
 import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.KeyedFunction;
+import dev.tidewater.api.KeyedStream;
 import dev.tidewater.api.Params;
 import dev.tidewater.api.Partitioning;
 import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
+import dev.tidewater.api.Windowed;
 import dev.tidewater.api.Windows;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.log.Partition;

@@ -56,7 +56,8 @@ final class Draft {
     /// Points a reader at the outputs of the table's head, if it has them for the total that the row has now.
     boolean findHead(WindowTable table, Slice total, ByteReader outputs) {
         while (unreadAt < bytes.length()) {
-            int row = (int) in.reset(bytes.array(), unreadAt, bytes.length() - unreadAt).getVarint();
+            int row = (int)
+                    in.reset(bytes.array(), unreadAt, bytes.length() - unreadAt).getVarint();
             if (row != table.head() && !table.isRemoved(row)) {
                 return false; // The head is newer than the draft.
             }

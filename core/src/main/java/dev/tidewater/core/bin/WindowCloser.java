@@ -1,11 +1,11 @@
 package dev.tidewater.core.bin;
 
-import dev.tidewater.core.wire.ByteReader;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.bin.WindowTable.Window;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.state.BinState;
+import dev.tidewater.core.wire.ByteReader;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -104,7 +104,8 @@ final class WindowCloser {
     /// What shared tables will hold at the closing time is not known yet.
     private Draft beginDraft(WindowTable table) {
         Draft draft = new Draft(programs.at(table.window.closingMs()));
-        draft.isEnded = !draft.program.closesApart(table.window.node()) || !draft.program.layout.tableLogs().isEmpty();
+        draft.isEnded = !draft.program.closesApart(table.window.node())
+                || !draft.program.layout.tableLogs().isEmpty();
         table.draft = draft;
         table.sort();
         return draft;

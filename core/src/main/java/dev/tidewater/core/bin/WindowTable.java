@@ -1,9 +1,9 @@
 package dev.tidewater.core.bin;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Slice;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /// Open windows of one bin that have the same operator, start and closing time, as rows in one array.
 ///

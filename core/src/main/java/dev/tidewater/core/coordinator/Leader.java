@@ -275,7 +275,8 @@ public final class Leader {
         worked |= losses.doWork();
         worked |= fencer.doWork();
         directSequencer();
-        context.board().allowHurriedTimers(context.ledger().state().format() >= Formats.FIFTH && savepoints.stopsNothing());
+        context.board()
+                .allowHurriedTimers(context.ledger().state().format() >= Formats.FIFTH && savepoints.stopsNothing());
         context.ledger().maybeSummarize(context.settings().summaryInterval());
         long nowMs = clock.nowMs();
         if (!unopened.isEmpty() && nowMs - startMs < OPENING_MS) {

@@ -132,7 +132,9 @@ public final class Savepoints {
     /// Whether the job has no time at which it is to stop, for a final savepoint or for a resize.
     public boolean stopsNothing() {
         SavepointRun current = book.current();
-        return book.stoppedMs() == 0 && (current == null || !current.stops()) && !ledger.state().isResizing();
+        return book.stoppedMs() == 0
+                && (current == null || !current.stops())
+                && !ledger.state().isResizing();
     }
 
     public boolean isIdle() {

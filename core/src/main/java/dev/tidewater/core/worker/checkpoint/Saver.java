@@ -180,6 +180,7 @@ public final class Saver {
         Ownership tenure = requireNonNull(holding.tenure());
         int channels = context.layout().stage(lane.stage()).channels().size();
         return copy.snapshot == null
+                || (cursor.hasStopped() && tenure.awaitsWitness(copy.bin))
                 || (cursor.hasStopped() && cursor.position() < holding.checkpointOffset())
                 || (cursor.hasStopped()
                         && !IntStream.range(0, channels).allMatch(channel -> tenure.hasReplayed(copy.bin, channel)));

@@ -239,7 +239,8 @@ public final class Combiner implements Interceptor {
     @Override
     public void holdUp(AckBarrier barrier, IntPredicate channels, long beforeMs) {
         if (!isIdle()) {
-            crowds().filter(crowd -> channels.test(crowd.channel) && crowd.timeMs < beforeMs).forEach(crowd -> crowd.holdUp(barrier));
+            crowds().filter(crowd -> channels.test(crowd.channel) && crowd.timeMs < beforeMs)
+                    .forEach(crowd -> crowd.holdUp(barrier));
         }
     }
 

@@ -125,7 +125,8 @@ public final class Cursor implements BinCursor, AutoCloseable {
         this.members = new CursorMembers(stage.binsPerLane());
         this.timetable = new Timetable(stage, runner, members, quantum, start.timeMs());
         this.sorting = Preparation.sortingTimers(timetable, quantum);
-        this.drafting = Preparation.draftingWindows(timetable, quantum, runner, context.settings().sliceItems());
+        this.drafting = Preparation.draftingWindows(
+                timetable, quantum, runner, context.settings().sliceItems());
         this.cutter = new Cutter(context.state(), runner, upgrades, members, timetable);
         this.dispatcher = new Dispatcher(stage, runner, upgrades, stamps, members, timetable, quantum);
         runner.setPrefetcher(context.state().prefetcher());
@@ -631,7 +632,11 @@ public final class Cursor implements BinCursor, AutoCloseable {
 
     @Override
     public boolean isSettled() {
-        return !owesCopies() && !timetable.isMidMillisecond() && !isMidRecord && frontierMs() == timeMs() && position > dispatcher.appliedThrough();
+        return !owesCopies()
+                && !timetable.isMidMillisecond()
+                && !isMidRecord
+                && frontierMs() == timeMs()
+                && position > dispatcher.appliedThrough();
     }
 
     boolean isInExchange() {

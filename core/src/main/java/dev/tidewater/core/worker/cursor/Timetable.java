@@ -170,7 +170,9 @@ final class Timetable {
     }
 
     private boolean applySome(Holding holding) {
-        return applySome(holding, triggers.higherEntry(CursorMembers.binOf(holding).nextDueMs()).getValue());
+        return applySome(
+                holding,
+                triggers.higherEntry(CursorMembers.binOf(holding).nextDueMs()).getValue());
     }
 
     private boolean applySome(Holding holding, long causeOffset) {

@@ -195,6 +195,11 @@ public final class Ownership {
         return bin.produced(channel) >= next[channel];
     }
 
+    /// Whether the bin has yet to produce a record that a takeover's scan found in an exchange.
+    public boolean awaitsWitness(Bin bin) {
+        return witnesses.stream().anyMatch(witness -> witness.count() > bin.produced(witness.channel()));
+    }
+
     /// Marks the tenure as superseded, and returns whether that is news.
     public boolean beginHandoff() {
         boolean news = !handingOff;

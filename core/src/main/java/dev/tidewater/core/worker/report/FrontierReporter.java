@@ -77,7 +77,8 @@ public final class FrontierReporter {
             }
             if (!now.equals(probed) && probes.size() < MAX_PROBES) {
                 probed = now;
-                long toMs = now.stream().mapToLong(WorkerMessage.Frontier::timeMs).reduce(0, Math::max);
+                long toMs =
+                        now.stream().mapToLong(WorkerMessage.Frontier::timeMs).reduce(0, Math::max);
                 probes.add(new Probe(now, lane.outlet.barrier(channel, toMs)));
             }
             while (!probes.isEmpty() && probes.getFirst().sent().hasPassed()) {
