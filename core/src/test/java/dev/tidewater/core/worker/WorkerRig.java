@@ -225,7 +225,7 @@ public final class WorkerRig {
     public static final class HeapState implements StateBackend {
         @Override
         public List<Snapshot> snapshot(List<Capture> bins) {
-            throw new UnsupportedOperationException("the simulator covers savepoints");
+            return bins.stream().<Snapshot>map(_ -> () -> {}).toList();
         }
 
         @Override
