@@ -28,6 +28,8 @@ import java.util.stream.IntStream;
 public record Launch(Role role, String name, Path configFile, Map<String, String> overrides) {
     private static final int FEW_CORES = 2;
     private static final int NO_CORE_TO_SPARE = 4;
+    private static final int FEW_LANES = 16;
+    private static final int FEW_BINS = 4_096;
     /// An event's path is hot within a second anyway. Where the compiler takes its time from the event loops, what runs
     /// once a duty cycle is not worth optimising until it has run for a minute or so.
     private static final List<String> OPTIMISE_LATE = List.of(
@@ -164,12 +166,17 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
     /// The leader is on the path of every record that is keyed a second time, so its pauses count too.
     private static List<String> coordinatorFlags(Config config) {
         long heapMib = config.get(Setting.COORDINATOR_MEMORY) >> 20;
-        return List.of(
+        List<String> flags = new ArrayList<>(List.of(
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+UseZGC",
                 "-Xms64m",
                 "-Xmx" + heapMib + "m",
-                "-XX:SoftMaxHeapSize=" + heapMib / 4 + "m");
+                "-XX:SoftMaxHeapSize=" + heapMib / 4 + "m"));
+        if (config.get(Setting.LANES) <= FEW_LANES && config.get(Setting.BINS) <= FEW_BINS) {
+            // Its code runs too seldom to be optimised for many minutes, and would be slowed by profiling until then.
+            flags.add("-XX:TieredStopAtLevel=1");
+        }
+        return flags;
     }
 
     /// This JVM's own, in a form that holds in any working directory.
