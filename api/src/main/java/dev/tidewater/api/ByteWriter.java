@@ -60,12 +60,6 @@ public final class ByteWriter {
         length = Varints.put(array, at, value);
     }
 
-    /// Appends two of them.
-    void putVarints(long first, long second) {
-        int at = reserve(2 * Varints.ROOM);
-        length = Varints.put(array, Varints.put(array, at, first), second);
-    }
-
     /// How many bytes [#putVarint] appends.
     public static int varintBytes(long value) {
         return (640 - 9 * Long.numberOfLeadingZeros(value)) >>> 6;

@@ -1,5 +1,6 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.graph.Varints;
 import static java.lang.invoke.MethodType.methodType;
 
 import com.google.protobuf.Descriptors.Descriptor;
@@ -100,7 +101,9 @@ record NumberField(FieldDescriptor descriptor, Kind kind, RecordComponent compon
 
     static void write(int tag, Kind kind, long number, ByteWriter out) {
         if (number != 0) {
-            out.putVarints(Integer.toUnsignedLong(tag), Kind.toVarint(kind, number));
+            int at = out.reserve(2 * Varints.ROOM);
+            at = Varints.put(out.array(), at, Integer.toUnsignedLong(tag));
+            out.truncate(Varints.put(out.array(), at, Kind.toVarint(kind, number)));
         }
     }
 
