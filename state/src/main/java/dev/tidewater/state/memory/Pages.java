@@ -42,10 +42,8 @@ public final class Pages {
     private final Deque<Page> filled = new ArrayDeque<>();
     private final Deque<Page> retired = new ArrayDeque<>();
     private final Deque<Integer> freeNumbers = new ArrayDeque<>();
-    private long[] addresses = new long[64];
-
-    /// How often each page number has been freed.
-    private int[] lives = new int[addresses.length];
+    /// For each page number its address, and then how often it has been freed. One cache line thus has both.
+    private long[] addresses = new long[128];
 
     private int nextNumber = 1;
     /// The page for small cells, and the one for the others.
@@ -63,12 +61,12 @@ public final class Pages {
     }
 
     private static long address(long[] addresses, int reference) {
-        return addresses[reference >>> OFFSET_BITS] + (long) (reference & ((1 << OFFSET_BITS) - 1)) * Cell.ALIGNMENT;
+        return addresses[2 * (reference >>> OFFSET_BITS)] + (long) (reference & ((1 << OFFSET_BITS) - 1)) * Cell.ALIGNMENT;
     }
 
     /// A reference that may be kept for any time. [#unstamp] tells whether it still points to the start of a cell.
     long stamp(int reference) {
-        return (long) lives[reference >>> OFFSET_BITS] << Integer.SIZE | Integer.toUnsignedLong(reference);
+        return addresses[2 * (reference >>> OFFSET_BITS) + 1] << Integer.SIZE | Integer.toUnsignedLong(reference);
     }
 
     /// The reference, or 0 if its page has been freed since it was stamped.
@@ -127,8 +125,8 @@ public final class Pages {
     }
 
     public void free(Page page) {
-        memory.give(addresses[page.number], page.capacity);
-        lives[page.number]++;
+        memory.give(addresses[2 * page.number], page.capacity);
+        addresses[2 * page.number + 1]++;
         freeNumbers.addFirst(page.number);
         bytes -= page.capacity;
     }
@@ -163,11 +161,10 @@ public final class Pages {
         if (number >= MAX_PAGES) {
             throw new OutOfMemoryError("one writer's state fills " + MAX_PAGES + " pages of memory");
         }
-        if (number == addresses.length) {
-            addresses = Arrays.copyOf(addresses, number * 2);
-            lives = Arrays.copyOf(lives, number * 2);
+        if (2 * number == addresses.length) {
+            addresses = Arrays.copyOf(addresses, 2 * addresses.length);
         }
-        addresses[number] = memory.take(capacity);
+        addresses[2 * number] = memory.take(capacity);
         bytes += capacity;
         return new Page(number, capacity);
     }
