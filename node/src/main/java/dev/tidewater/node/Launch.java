@@ -149,7 +149,8 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
         }
         flags.addAll(
                 memory.usesZgc()
-                        ? List.of("-XX:+UseZGC")
+                        // What outlives two collections mostly stays, and would be marked and moved a dozen times more.
+                        ? List.of("-XX:+UseZGC", "-XX:MaxTenuringThreshold=1")
                         : List.of(
                                 "-XX:+UseG1GC",
                                 "-XX:MaxGCPauseMillis=5",

@@ -61,7 +61,8 @@ public final class Pages {
     }
 
     private static long address(long[] addresses, int reference) {
-        return addresses[2 * (reference >>> OFFSET_BITS)] + (long) (reference & ((1 << OFFSET_BITS) - 1)) * Cell.ALIGNMENT;
+        return addresses[2 * (reference >>> OFFSET_BITS)]
+                + (long) (reference & ((1 << OFFSET_BITS) - 1)) * Cell.ALIGNMENT;
     }
 
     /// A reference that may be kept for any time. [#unstamp] tells whether it still points to the start of a cell.
