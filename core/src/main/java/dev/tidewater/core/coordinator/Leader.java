@@ -390,6 +390,7 @@ public final class Leader {
 
     private void sweep() {
         startupGate.update();
+        followers.onSweep();
         lookups.expire();
         parkedBins.review();
         upgrader.announce();

@@ -1,5 +1,7 @@
 package dev.tidewater.core.coordinator.placement;
 
+import static dev.tidewater.core.coordinator.placement.StandbyCandidates.distance;
+
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.lanes.LongReplay;
 import dev.tidewater.core.coordinator.load.Loads;
@@ -7,6 +9,7 @@ import dev.tidewater.core.coordinator.load.MoveBudget;
 import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
+import dev.tidewater.core.coordinator.placement.StandbyCandidates.Tier;
 import dev.tidewater.core.coordinator.retention.StoreHealth;
 import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.Checkpoint;
@@ -16,14 +19,13 @@ import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
-import dev.tidewater.core.model.Site;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /// Brings a settled lane's followers in line: those that moves need stay, each bin gets its standbys, and all others
 /// are dropped. Rolling a step back is therefore only forgetting it, which a new leader cannot get wrong.
@@ -34,9 +36,6 @@ public final class Followers {
     /// is waited for unless its checkpoint is younger than this, and for no longer.
     private static final long RECENT_MS = 8_000;
 
-    /// So many of each bin's standbys are to be at least so far from its owner, as the candidates are.
-    private record Tier(Site.Distance least, int standbys, List<Member> candidates) {}
-
     private final int standbys;
     private final Roster roster;
     private final StoreHealth store;
@@ -46,6 +45,11 @@ public final class Followers {
     private long evictedMs = Long.MIN_VALUE / 2;
     /// Since when each lane has had bins that lack a standby.
     private final Map<LaneId, Long> lackingSinceMs = new HashMap<>();
+
+    /// These two are worked out at most once in a sweep, since each takes a look at many writers.
+    private final Map<LaneId, BinSet> safeBins = new HashMap<>();
+
+    private @Nullable StandbyCandidates candidates;
 
     /// @param standbys how many each bin is to have
     public Followers(int standbys, Roster roster, Loads loads, MoveBudget budget, StoreHealth store, Clock clock) {
@@ -60,6 +64,11 @@ public final class Followers {
     /// To be called once a second.
     public void reviewRoom() {
         room.review();
+    }
+
+    public void onSweep() {
+        safeBins.clear();
+        candidates = null;
     }
 
     public void onEviction() {
@@ -88,11 +97,6 @@ public final class Followers {
                 unwanted.put(holder, spare.minus(offers.get(holder).minus(owned)));
             }
         }
-        List<Member> roomy = standbys == 0
-                ? List.of()
-                : roster.takers().stream()
-                        .filter(taker -> !roster.isDemoted(taker) && room.hasRoom(taker))
-                        .toList();
         BinSet settled = lane.ledger().all().minus(changingHands(lane, moving));
         boolean mayAdd = lane.ledger().format() >= Formats.THIRD && clock.nowMs() - evictedMs >= TAKEOVER_MS;
         boolean isHeldBack = false;
@@ -100,13 +104,13 @@ public final class Followers {
         for (Member owner : holders) {
             if (standbys > 0 && !owner.holding(lane.id()).newest().isEmpty()) {
                 BinSet lacking = BinSet.EMPTY;
-                for (Tier tier : tiers(owner, roomy)) {
+                for (Tier tier : candidates().tiers(owner, standbys)) {
                     StandbyCount count = keep(lane, owner, tier, offers, unwanted);
                     BinSet wanted = count.lacking().minus(lacking);
                     lacking = lacking.union(wanted);
                     BinSet due = mayAdd ? worthLoading(lane, wanted.intersect(settled)) : BinSet.EMPTY;
                     if (!due.isEmpty()) {
-                        isHeldBack |= placer.add(lane, owner, due, count, tier.standbys(), tier.candidates(), moving);
+                        isHeldBack |= placer.add(lane, owner, due, count, tier, candidates(), moving);
                     }
                 }
                 isLacking |= !lacking.isEmpty();
@@ -161,33 +165,12 @@ public final class Followers {
         return bins;
     }
 
-    /// The farthest come first. A nearer tier is there only if the farther ones have too few workers.
-    private List<Tier> tiers(Member owner, List<Member> roomy) {
-        List<Member> others = roomy.stream()
-                .filter(other -> !other.worker().equals(owner.worker()))
-                .toList();
-        List<Tier> tiers = new ArrayList<>();
-        for (Site.Distance least : others.stream()
-                .map(other -> distance(owner, other))
-                .distinct()
-                .sorted(Comparator.reverseOrder())
-                .toList()) {
-            List<Member> candidates = others.stream()
-                    .filter(other -> distance(owner, other).compareTo(least) >= 0)
-                    .toList();
-            int workers =
-                    (int) candidates.stream().map(Member::worker).distinct().count();
-            if (workers >= standbys || candidates.size() == others.size()) {
-                tiers.add(new Tier(least, standbys, candidates));
-                return tiers;
-            }
-            tiers.add(new Tier(least, workers, candidates));
+    private StandbyCandidates candidates() {
+        if (candidates == null) {
+            candidates = new StandbyCandidates(
+                    roster.takers().stream().filter(room::hasRoom).toList());
         }
-        return List.of(new Tier(Site.Distance.PROCESS, standbys, List.of()));
-    }
-
-    private static Site.Distance distance(Member one, Member other) {
-        return one.heartbeat().site().distanceTo(other.heartbeat().site());
+        return candidates;
     }
 
     /// Takes the best standbys of an owner's bins out of `unwanted`. One that is nearer than it need be stays only
@@ -198,6 +181,9 @@ public final class Followers {
         StandbyCount far = new StandbyCount(bins, owner.worker(), tier.standbys());
         StandbyCount warm = new StandbyCount(bins, owner.worker(), tier.standbys());
         List<Member> followers = offers.keySet().stream()
+                .filter(follower -> !offers.getOrDefault(follower, BinSet.EMPTY)
+                        .intersect(bins)
+                        .isEmpty())
                 .sorted(Comparator.comparing((Member other) -> distance(owner, other))
                         .reversed())
                 .toList();
@@ -281,6 +267,19 @@ public final class Followers {
         return covered;
     }
 
+    /// The bins that need no frequent checkpoints.
+    private BinSet safeBins(Lane lane) {
+        BinSet covered = store.isDamaged(lane.id()) ? BinSet.EMPTY : covered(lane);
+        for (Member holder : lane.holders()) {
+            if (!roster.isDemoted(holder)) {
+                covered = covered.minus(holder.holding(lane.id())
+                        .followed()
+                        .minus(holder.followed(lane.id()).warm()));
+            }
+        }
+        return covered;
+    }
+
     /// Checkpoints stay frequent where one is damaged, where a follower has yet to load one, and on a writer that is
     /// stopping. What that writer follows is about to be dropped, and is not worth setting apart.
     ///
@@ -292,16 +291,9 @@ public final class Followers {
         if (standbys == 0 || member.heartbeat().leaving()) {
             return new Roles(lane.id(), member.holding(lane.id()).pinned().minus(setAside), BinSet.EMPTY);
         }
-        BinSet covered = store.isDamaged(lane.id())
-                ? BinSet.EMPTY
-                : covered(lane).intersect(member.holding(lane.id()).head()).minus(awaitingCheckpoints);
-        for (Member holder : lane.holders()) {
-            if (!roster.isDemoted(holder)) {
-                covered = covered.minus(holder.holding(lane.id())
-                        .followed()
-                        .minus(holder.followed(lane.id()).warm()));
-            }
-        }
+        BinSet covered = safeBins.computeIfAbsent(lane.id(), _ -> safeBins(lane))
+                .intersect(member.holding(lane.id()).head())
+                .minus(awaitingCheckpoints);
         return new Roles(
                 lane.id(), moving.getOrDefault(member.id(), BinSet.EMPTY).minus(setAside), covered);
     }

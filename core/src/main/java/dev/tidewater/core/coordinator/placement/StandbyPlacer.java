@@ -33,23 +33,23 @@ final class StandbyPlacer {
     /// Returns whether a standby has to wait for the pace.
     ///
     /// @param bins those of the owner's that may be given standbys now
-    /// @param candidates all that have room, and are far enough from the owner
     /// @param moving the bins that each writer follows for moves, by its id; they get none until those are ready
     boolean add(
             Lane lane,
             Member owner,
             BinSet bins,
             StandbyCount count,
-            int standbys,
-            List<Member> candidates,
+            StandbyCandidates.Tier tier,
+            StandbyCandidates candidates,
             Map<Long, BinSet> moving) {
         BinSet owned = owner.holding(lane.id()).newest();
-        List<Member> chosen = choose(lane, owned, candidates, Math.max(SPREAD, standbys));
+        int most = Math.max(SPREAD, tier.standbys());
+        List<Member> chosen = choose(lane, owned, candidates.shortlist(lane, owner, tier, most), most);
         boolean isHeldBack = false;
         for (Member standby : chosen) {
             BinSet pinned = standby.holding(lane.id()).pinned();
             BinSet wanted = count.wantedOf(standby).intersect(bins).minus(pinned);
-            int share = Math.ceilDiv(owned.size() * standbys, chosen.size());
+            int share = Math.ceilDiv(owned.size() * tier.standbys(), chosen.size());
             int left = share - pinned.intersect(owned).size();
             if (left <= 0 && !isWantedOfAnother(wanted, standby, chosen, count, lane, owned, share)) {
                 left = share;
@@ -90,9 +90,10 @@ final class StandbyPlacer {
 
     /// Those that stand by for the owner already come first, and then those that hold least, by preference among the
     /// lane's readers.
-    private static List<Member> choose(Lane lane, BinSet owned, List<Member> candidates, int most) {
+    private List<Member> choose(Lane lane, BinSet owned, List<Member> candidates, int most) {
         record Ranked(Member member, int rank) {}
         return candidates.stream()
+                .filter(room::hasRoom)
                 .map(member -> {
                     boolean reads = member.holdings().containsKey(lane.id());
                     boolean standsBy = reads

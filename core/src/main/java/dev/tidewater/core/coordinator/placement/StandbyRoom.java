@@ -60,7 +60,10 @@ final class StandbyRoom {
     }
 
     boolean hasRoom(Member member) {
-        return !loads.isLagging(member)
+        return roster.isResponsive(member)
+                && !roster.isEmptying(member)
+                && !roster.isDemoted(member)
+                && !loads.isLagging(member)
                 && loads.last(member).filter(load -> load.busy() > BUSIEST).isEmpty()
                 && freeBytes(member) > 0;
     }

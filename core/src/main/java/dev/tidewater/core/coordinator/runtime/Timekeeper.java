@@ -22,6 +22,9 @@ public final class Timekeeper {
     /// Writers ask again, so a lane that takes no appends need not have a ruling queued for each time.
     private static final int MAX_UNACKNOWLEDGED = 16;
 
+    /// How often the votes are counted while each worker sends one reading. Few workers are thus counted at each.
+    private static final int COUNTS_PER_ROUND = 16;
+
     private record Reading(long wallMs, long heardMs) {
         long at(long nowMs) {
             return wallMs + nowMs - heardMs;
@@ -36,6 +39,8 @@ public final class Timekeeper {
     private final AgreedClock.Peers workers;
     private final AgreedClock agreed;
     private final Map<String, Reading> readings = new TreeMap<>();
+    private int uncounted;
+    private long countedMs;
 
     public Timekeeper(Layout layout, Log log, Outbox outbox, Clock own, AgreedClock.Peers workers) {
         this.layout = layout;
@@ -54,9 +59,14 @@ public final class Timekeeper {
     /// All that a standby does with a reading.
     public void countVote(WorkerMessage.ClockReading reading) {
         long nowMs = own.nowMs();
-        readings.values().removeIf(each -> nowMs - each.heardMs() > READING_LIFE_MS);
         readings.put(reading.writer().worker(), new Reading(reading.wallMs(), nowMs));
-        workers.onTold(AgreedClock.median(readings.values().stream().mapToLong(each -> each.at(nowMs))), nowMs);
+        if (++uncounted * COUNTS_PER_ROUND >= readings.size()
+                || nowMs - countedMs > READING_LIFE_MS / COUNTS_PER_ROUND) {
+            uncounted = 0;
+            countedMs = nowMs;
+            readings.values().removeIf(each -> nowMs - each.heardMs() > READING_LIFE_MS);
+            workers.onTold(AgreedClock.median(readings.values().stream().mapToLong(each -> each.at(nowMs))), nowMs);
+        }
     }
 
     public void onReading(WorkerMessage.ClockReading reading) {
