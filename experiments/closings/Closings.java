@@ -135,7 +135,7 @@ public final class Closings {
         // The times of this cycle's outputs, which count as sent when it ends.
         long[][] made = new long[stage.channels().size()][1 << 20];
         int[] counts = new int[made.length];
-        List<Holding> holdings = new ArrayList<>();
+        HoldingSet holdings = new HoldingSet(stage.binsPerLane());
         Cursors cursors = new Cursors(context, outlet, runner);
         cursors.all().add(cursor);
         Combiner combiner = new Combiner(context, lane, new LaneLedger(layout, lane), runner, cursors, holdings, outlet);
@@ -149,7 +149,7 @@ public final class Closings {
                 holding.accept(output);
             });
             bins.add(bin);
-            holdings.add(holding);
+            holdings.put(holding);
             holding.install(new Holding.Copy(bin, cursor, null));
             holding.start(new Ownership(1, new Cut(0, Collections.nCopies(made.length, 0L), Collections.nCopies(made.length, 0))));
             cursor.add(holding);
