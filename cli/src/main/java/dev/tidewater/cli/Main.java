@@ -45,7 +45,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             AutopilotCommand.class,
             UpgradeCommand.class,
             VersionsCommand.class,
-            SavepointCommand.class,
+            SavepointCommand.class, ResizeCommand.class,
             SkipCommand.class,
             RetryCommand.class,
             MigrateCommand.class,

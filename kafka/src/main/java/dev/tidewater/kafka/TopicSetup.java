@@ -1,5 +1,7 @@
 package dev.tidewater.kafka;
 
+import org.apache.kafka.common.errors.InvalidPartitionsException;
+import org.apache.kafka.clients.admin.CreatePartitionsOptions;
 import static dev.tidewater.kafka.AdminCalls.NEWS_TIMEOUT;
 import static dev.tidewater.kafka.AdminCalls.join;
 import static dev.tidewater.kafka.AdminCalls.retrying;
@@ -148,8 +150,11 @@ public final class TopicSetup {
     public void grow(List<Topic> topics) {
         for (Topic topic : topics) {
             if (kafka.describe(topic.name()).partitions().size() < topic.partitions()) {
-                join(admin.createPartitions(Map.of(topic.name(), NewPartitions.increaseTo(topic.partitions())))
-                        .all());
+                try {
+join(admin.createPartitions(Map.of(topic.name(), NewPartitions.increaseTo(topic.partitions()))).all());
+} catch (InvalidPartitionsException _) {
+// Another process has just added them.
+}
                 retrying(TIMEOUT, () -> {
                     if (kafka.describe(topic.name()).partitions().size() < topic.partitions()) {
                         throw new TimeoutException("the new partitions of " + topic.name() + " do not show");
@@ -159,6 +164,15 @@ public final class TopicSetup {
                 });
             }
         }
+    }
+
+    /// Throws what [#grow] would, and changes nothing.
+    public void checkGrowth(List<Topic> topics) {
+        Map<String, NewPartitions> more = new TreeMap<>();
+        topics.stream()
+                .filter(topic -> kafka.describe(topic.name()).partitions().size() < topic.partitions())
+                .forEach(topic -> more.put(topic.name(), NewPartitions.increaseTo(topic.partitions())));
+        join(admin.createPartitions(more, new CreatePartitionsOptions().validateOnly(true)).all());
     }
 
     public void delete(List<String> topics) {

@@ -1,5 +1,9 @@
 package dev.tidewater.node;
 
+import java.util.function.UnaryOperator;
+import dev.tidewater.core.savepoint.SaveOrder;
+import dev.tidewater.node.job.StoredLogbook;
+import dev.tidewater.state.format.StoreFile;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.Topics;
@@ -95,7 +99,7 @@ public final class Cluster {
         Found known = find();
         try (Topics topics = Topics.open(known.kafka)) {
             JobRecord.read(topics, known.job.name())
-                    .filter(newest -> newest.id().equals(known.job.id()))
+                    .filter(newest -> newest.id().equals(known.job.id()) && newest.suffix().equals(known.job.suffix()))
                     .ifPresent(newest -> {
                         Layout layout = new Layout(newest.wired(known.layout.graph()), known.job.spec());
                         if (layout.revision() > known.layout.revision()) {
@@ -106,8 +110,37 @@ public final class Cluster {
         return layout();
     }
 
+    /// The same cluster, as another of the job's layouts sees it.
+    public Cluster as(JobRecord job) {
+        Cluster other = new Cluster(config, jars);
+        other.found = find();
+        other.update(job);
+        return other;
+    }
+
+    /// Takes in a later record of the job.
+    public synchronized void update(JobRecord job) {
+        Found known = find();
+        Layout layout = new Layout(job.wired(known.layout.graph()), job.spec());
+        found = new Found(job, known.code, layout, job.bind(known.kafka, layout));
+    }
+
     public CheckpointStore openStore() throws IOException {
-        return new ClaimedStore(CheckpointStore.attach(job().store(config)), job().id());
+        return storeOf(job().suffix());
+    }
+
+    /// Each layout has checkpoints and a logbook of its own. See [JobRecord#suffix].
+    public CheckpointStore storeOf(String suffix) {
+        return store(folder -> StoreFile.isFolderOfLane(folder) || folder.equals(StoredLogbook.FOLDER) ? folder + suffix : folder);
+    }
+
+    private CheckpointStore store(UnaryOperator<String> folders) {
+        return new ClaimedStore(CheckpointStore.attach(job().store(config)), job().id(), folders);
+    }
+
+    /// Where a savepoint lies. That of a resize is among the store's folders, so that every node reaches it.
+    public CheckpointStore placeOf(String url) {
+        return url.startsWith(SaveOrder.RESIZE) ? store(folder -> url.replace(':', '-') + "-" + folder) : CheckpointStore.attach(url);
     }
 
     /// The job's later versions.

@@ -58,7 +58,7 @@ public final class NodeMain {
             throws IOException {
         if (launch.role() == Role.COORDINATOR) {
             onSignal(() -> LOG.info("Stopping"));
-            return new CoordinatorNode(launch.name(), cluster, restart)::isReady;
+            return new CoordinatorNode(launch.name(), cluster, data, restart)::isReady;
         }
         checkFitness(cluster);
         WorkerNode worker = new WorkerNode(launch.name(), cluster, data, restart);

@@ -65,6 +65,10 @@ public final class SavepointCalls {
     }
 
     private static <T> T acrossElections(Supplier<T> call) {
+return acrossElections(call, "The savepoint goes on when the cluster does; see `tidewater savepoint list`.");
+}
+
+static <T> T acrossElections(Supplier<T> call, String advice) {
         for (int unanswered = 1; ; unanswered++) {
             try {
                 return call.get();
@@ -72,7 +76,7 @@ public final class SavepointCalls {
                 if (unanswered == MOST_UNANSWERED) {
                     throw new UserError(
                             e.getMessage()
-                                    + " The savepoint goes on when the cluster does; see `tidewater savepoint list`.",
+                                    + " " + advice,
                             e);
                 }
                 Retries.pause();

@@ -23,6 +23,13 @@ public final class Waits {
         return true;
     }
 
+    /// Throws as [#sleep] does, if the thread has been interrupted.
+    public static void heedInterrupt() {
+        if (Thread.currentThread().isInterrupted()) {
+            throw new UserError("Interrupted.");
+        }
+    }
+
     public static void sleep(Duration time) {
         try {
             Thread.sleep(time);

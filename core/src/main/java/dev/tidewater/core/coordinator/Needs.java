@@ -192,6 +192,10 @@ public final class Needs {
         return Logbook.setBacksMs(context.ledger().state().acceptances());
     }
 
+public boolean hasRestorePoint() {
+return context.points().newestPoint().isPresent();
+}
+
     public StoreHealth store() {
         return context.store();
     }

@@ -121,7 +121,7 @@ final class StatusViews {
                 store,
                 problems,
                 notice.suggestions(),
-                savepoints);
+                savepoints, state.resize());
     }
 
     private String withOwners(ExchangeBoard.Wait wait) {

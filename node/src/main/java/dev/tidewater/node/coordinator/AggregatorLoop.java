@@ -1,5 +1,6 @@
 package dev.tidewater.node.coordinator;
 
+import dev.tidewater.node.Waits;
 import dev.tidewater.core.coordinator.frontier.Aggregator;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.message.WorkerMessage.Frontiers;
@@ -16,14 +17,15 @@ final class AggregatorLoop {
 
     private final Inbox<Frontiers> inbox = new Inbox<>();
 
-    /// Runs until the process ends, replacing an aggregator whose log has failed.
+    /// Runs until it is interrupted, replacing an aggregator whose log has failed.
     void run(KafkaConfig kafka, Function<Log, Aggregator> withLog) {
         while (true) {
             try (KafkaLog log = Retries.untilKafkaAnswers(kafka, KafkaLog::open)) {
                 Aggregator aggregator = withLog.apply(log);
                 inbox.waitOn(log);
                 while (log.failure() == null) {
-                    boolean worked = inbox.take(aggregator::onReport);
+                    Waits.heedInterrupt();
+boolean worked = inbox.take(aggregator::onReport);
                     worked |= aggregator.doWork();
                     log.poll(worked ? 0 : aggregator.idleNs());
                 }

@@ -1,5 +1,6 @@
 package dev.tidewater.node.coordinator;
 
+import dev.tidewater.core.savepoint.SaveOrder;
 import dev.tidewater.core.coordinator.savepoints.Chore;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
@@ -74,7 +75,7 @@ final class Archivist implements Runnable {
         String url = chore.run().url();
         // A folder that has been deleted already is made again, so that it does not seem to be away.
         try (CheckpointStore place =
-                chore instanceof Chore.Seal ? CheckpointStore.attach(url) : CheckpointStore.open(url)) {
+                chore instanceof Chore.Seal || url.startsWith(SaveOrder.RESIZE) ? cluster.placeOf(url) : CheckpointStore.open(url)) {
             SavepointWriter writer = new SavepointWriter(place, cluster.job().id());
             switch (chore) {
                 case Chore.Claim _ -> writer.claim();

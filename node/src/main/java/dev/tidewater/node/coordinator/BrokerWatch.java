@@ -1,5 +1,6 @@
 package dev.tidewater.node.coordinator;
 
+import dev.tidewater.node.Threads;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.kafka.LeaderMover;
 import dev.tidewater.kafka.Reassigner;
@@ -50,9 +51,9 @@ final class BrokerWatch {
         this.topics = cluster.layout().topics().stream().map(Topic::name).toList();
     }
 
-    void start() {
-        Thread.ofPlatform().name("broker-watch").daemon().start(this::judge);
-        Thread.ofPlatform().name("leader-mover").daemon().start(this::moveLeaders);
+    void start(Threads threads) {
+        threads.start("broker-watch", this::judge);
+        threads.start("leader-mover", this::moveLeaders);
     }
 
     List<String> problems() {
@@ -64,7 +65,8 @@ final class BrokerWatch {
         try (ReplicaProbe probe =
                 Retries.untilKafkaAnswers(cluster.kafka(), config -> new ReplicaProbe(config, topics))) {
             while (true) {
-                map = probe.map(verdict.slow());
+                Waits.heedInterrupt();
+map = probe.map(verdict.slow());
                 Verdict next = slowBrokers.onRound(map, probe.round(map, SlowBrokers.ROUND));
                 if (!next.slow().equals(verdict.slow())) {
                     LOG.warn("The slow brokers are now {}", next.slow());

@@ -1,5 +1,6 @@
 package dev.tidewater.node.coordinator;
 
+import dev.tidewater.node.Waits;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.log.Log;
@@ -54,6 +55,7 @@ final class CoordinatorLoop {
 
     private void drive(KafkaLog opened, Coordinator coordinator) {
         while (coordinator.failure() == null) {
+Waits.heedInterrupt();
             boolean worked = inbox.take(coordinator::onMessage);
             Consumer<Coordinator> call = calls.poll();
             if (call != null) {

@@ -1,5 +1,17 @@
 package dev.tidewater.node.coordinator;
 
+import dev.tidewater.node.RecordWatch;
+import dev.tidewater.core.resize.Sizes;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.io.UncheckedIOException;
+import dev.tidewater.node.job.JobResize;
+import java.util.List;
+import java.nio.file.Path;
+import dev.tidewater.core.resize.Resizing;
+import dev.tidewater.node.job.JobRecord;
+import dev.tidewater.node.Retries;
+import static java.util.Objects.requireNonNull;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.frontier.Aggregator;
 import dev.tidewater.core.coordinator.frontier.ExchangeBoard;
@@ -32,90 +44,111 @@ import org.apache.kafka.common.KafkaException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// A running coordinator. Its ports and threads last as long as the process, which may end at any moment.
+/// A running coordinator. Its ports last as long as the process, which may end at any moment.
 public final class CoordinatorNode {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
 
-    private final CoordinatorLoop loop = new CoordinatorLoop();
-    private final AggregatorLoop aggregation = new AggregatorLoop();
+    private record Serving(Coordination layout, ApiHandler api) {}
 
-    public CoordinatorNode(String name, Cluster cluster, Restart restart) throws IOException {
+    private final String name;
+    private final Cluster first;
+    private final Path scratch;
+    private final Restart restart;
+    private final LinkServer link;
+
+    /// By [JobRecord#suffix].
+    private final Map<String, Coordination> running = new ConcurrentHashMap<>();
+
+    private volatile Serving serving;
+
+    /// @param scratch where a resize sorts the state
+    public CoordinatorNode(String name, Cluster cluster, Path scratch, Restart restart) {
+        this.name = name;
+        this.first = cluster;
+        this.scratch = scratch;
+        this.restart = restart;
         Config config = cluster.config();
-        Token token = Token.of(config);
-        CoordinatorSettings settings = settings(config, cluster.job().store(config));
-        VersionStore versions = cluster.versions().guarded();
-        BrokerWatch brokers = new BrokerWatch(cluster, loop);
-        brokers.start();
-        Janitor janitor = new Janitor(cluster, loop);
         InetSocketAddress address = new InetSocketAddress(config.get(Setting.LISTEN), config.get(Setting.LINK_PORT));
-        LinkServer link =
-                new LinkServer(address, Tls.server(config), token, cluster.job().id(), this::deliver);
-        ApiServer.start(
-                config,
-                new ApiHandler(
-                        name,
-                        config,
-                        token,
-                        loop::standing,
-                        new Endpoints(cluster, () -> versions, loop, brokers::problems).routes()));
-        StoredLogbook logbook = new StoredLogbook(cluster.openStore());
-        ExchangeBoard board = new ExchangeBoard();
-        // The board keeps the workers' time by the monotonic clock, so all that read it need the same one.
-        SystemClock clock = new SystemClock();
-        Executor planner = Executors.newSingleThreadExecutor(
-                Thread.ofPlatform().name("planner").daemon().factory());
-        Thread.ofPlatform()
-                .name("aggregator")
-                .start(() ->
-                        aggregation.run(cluster.kafka(), log -> new Aggregator(cluster.layout(), board, log, clock)));
-        if (cluster.job().spec().format() < Formats.FOURTH) {
-            Thread.ofPlatform().name("source-limits").daemon().start(() -> raiseSourceLimits(cluster));
+        link = new LinkServer(address, Tls.server(config), Token.of(config), cluster.job().id(), this::deliver);
+        serving = serve(cluster.job());
+        ApiServer.start(config, exchange -> serving.api().handle(exchange));
+        new RecordWatch(cluster, this::heed).start();
+    }
+
+    private void deliver(String suffix, WorkerMessage message) {
+        Coordination layout = running.get(suffix);
+        if (layout != null) {
+            layout.deliver(message);
         }
-        SequencerLoop.start(cluster, board.tables, settings.summaryInterval());
-        Thread.ofPlatform()
-                .name("extensions")
-                .daemon()
-                .start(() -> new ExtensionGuard(cluster).afterStart(restart::now));
-        Thread.ofPlatform().name("janitor").daemon().start(janitor);
-        Thread.ofPlatform().name("archivist").daemon().start(new Archivist(cluster, versions, loop));
-        Thread.ofPlatform().name("coordinator").start(() -> {
-            loop.run(
-                    cluster.kafka(),
-                    log -> new Coordinator(
-                            name,
-                            cluster.layout(),
-                            settings,
-                            log,
-                            link::send,
-                            board,
-                            logbook,
-                            clock,
-                            planner::execute));
-            restart.now();
+    }
+
+    private Coordination start(JobRecord job, Config config) {
+        try {
+            Coordination started = new Coordination(name, first.as(job), settings(config, job.store(config)), link::send, restart);
+            running.put(job.suffix(), started);
+            return started;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /// Runs a successor, which places its bins once so many workers have started it too.
+    synchronized Coordination follow(JobRecord successor, long workers) {
+        Coordination known = running.get(successor.suffix());
+        return known != null ? known : start(successor, first.config().with(Map.of(Setting.EXPECTED_WORKERS.name(), Long.toString(Math.max(1, workers)))));
+    }
+
+    /// Stops a successor, unless it has become the job.
+    synchronized void drop(Coordination successor) {
+        if (!successor.equals(serving.layout())) {
+            running.values().remove(successor);
+            successor.close();
+        }
+    }
+
+    /// Goes over to the layout that the job's record names, if that is a later one.
+    synchronized void heed(JobRecord job) {
+        if (job.spec().incarnation() > serving.layout().incarnation()) {
+            serving = serve(job);
+            List.copyOf(running.values()).forEach(this::drop);
+            LOG.info("The job now has {}", Sizes.of(job.spec()));
+        }
+    }
+
+    private synchronized Serving serve(JobRecord job) {
+        Coordination layout = running.get(job.suffix());
+        Resizing resizing = job.spec().resizing();
+        if (resizing != null && job.spec().lanes() > resizing.formerLanes()) {
+            addPartitions(first.as(job));
+        }
+        if (layout == null) {
+            layout = start(job, first.config());
+        }
+        if (resizing != null) {
+            layout.cluster.update(job);
+            layout.board.resize.takeOver(requireNonNull(resizing.takeover()));
+        }
+        VersionStore versions = layout.cluster.versions().guarded();
+        layout.threads.start("resizer", new Resizer(this, layout, versions, scratch));
+        try {
+            return new Serving(layout, new ApiHandler(name, first.config(), Token.of(first.config()), layout.loop::standing, layout.serve(versions)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void addPartitions(Cluster resized) {
+        Retries.untilKafkaAnswers(resized.kafka(), kafka -> {
+            try (Topics topics = Topics.open(kafka)) {
+                JobResize.addPartitions(resized.layout(), topics);
+            }
+            return resized;
         });
-    }
-
-    /// A job of an earlier release may be restarted without `up` or `create`. Its nodes need not have the right to do
-    /// this.
-    private static void raiseSourceLimits(Cluster cluster) {
-        try (Topics topics = Topics.open(cluster.kafka())) {
-            SourceLimits.raise(topics, cluster.layout());
-        } catch (KafkaException e) {
-            LOG.warn("Unless that has been done, {}", e.getMessage());
-        }
-    }
-
-    private void deliver(WorkerMessage message) {
-        if (message instanceof WorkerMessage.Frontiers report) {
-            aggregation.deliver(report);
-        } else {
-            loop.deliver(message);
-        }
     }
 
     /// Whether it has read who leads.
     public boolean isReady() {
-        return loop.knowsLeader();
+        return serving.layout().loop.knowsLeader();
     }
 
     static CoordinatorSettings settings(Config config, String store) {

@@ -1,5 +1,6 @@
 package dev.tidewater.node.coordinator;
 
+import dev.tidewater.core.resize.Sizes;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
@@ -109,9 +110,18 @@ final class Endpoints {
                 post("/api/skip/force", this::forceSkip, "ids", "keepState"),
                 post("/api/retry", this::retry, "ids", "limitMs"),
                 post("/api/time/set-back", _ -> setTimeBack()),
-                post("/api/autopilot", this::autopilot, "on"));
+                get("/api/resize", _ -> loop.view(leader -> leader.resizes().view())),
+post("/api/resize", this::resize, "lanes", "bins", "exchangeLanes", "exchangeBins"),
+post("/api/resize/cancel", _ -> loop.command(leader -> leader.resizes().cancel())),
+post("/api/autopilot", this::autopilot, "on"));
         return Stream.concat(own.stream(), new SavepointEndpoints(loop).routes())
                 .toList();
+    }
+
+    private Object resize(Request request) {
+        Function<String, Integer> size = name -> request.find(name, Values.between(0, BinSet.MAX_BINS)).orElse(0);
+        Sizes sizes = new Sizes(size.apply("lanes"), size.apply("bins"), size.apply("exchangeLanes"), size.apply("exchangeBins"));
+        return loop.command(leader -> leader.resizes().begin(sizes));
     }
 
     private Reply readiness() {

@@ -1,5 +1,6 @@
 package dev.tidewater.node.coordinator;
 
+import dev.tidewater.node.Threads;
 import dev.tidewater.core.coordinator.retention.RecoveryNeeds;
 import dev.tidewater.core.coordinator.retention.Swept;
 import dev.tidewater.core.model.Clock;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /// Checks and collects the store, and trims the topics, while its coordinator leads. It goes by [Needs], so a
 /// leader that has just been deposed does no harm.
-final class Janitor implements Runnable {
+final class Janitor {
     private static final Logger LOG = LoggerFactory.getLogger(Janitor.class);
 
     /// The least time between two looks at the files that workers doubt.
@@ -42,20 +43,23 @@ final class Janitor implements Runnable {
     /// Each is held while its lane is swept, so that findings reach the leader in their order.
     private final Map<LaneId, Object> turns = new ConcurrentHashMap<>();
 
-    Janitor(Cluster cluster, CoordinatorLoop loop) throws IOException {
+    Janitor(Cluster cluster, CoordinatorLoop loop, Topics topics) throws IOException {
         this.cluster = cluster;
         this.loop = loop;
         CheckpointStore store = cluster.openStore();
         this.sweeper = new Sweeper(store, cluster.layout().lanes().size(), clock, new SecureRandom().nextLong());
-        Topics topics = Retries.untilKafkaAnswers(cluster.kafka(), Topics::open);
+        
         this.trimming = new Trimming(cluster, loop, topics, store);
         this.topicWatch = new TopicWatch(cluster, loop, topics, new StoredAmendments(store));
     }
 
-    @Override
-    public void run() {
-        Thread.ofPlatform().daemon().name("janitor-urgent").start(this::sweepUrgent);
-        Thread.ofPlatform().daemon().name("topic-watch").start(topicWatch);
+    void start(Threads threads) {
+threads.start("janitor", this::run);
+threads.start("janitor-urgent", this::sweepUrgent);
+threads.start("topic-watch", topicWatch);
+}
+
+private void run() {
         long intervalMs = cluster.config().get(Setting.CLEANUP_INTERVAL).toMillis();
         while (true) {
             Waits.sleep(Duration.ofMillis(Math.min(intervalMs, URGENT_MS)));

@@ -45,7 +45,7 @@ final class ReadOnlyStatus {
                         savepoints.schedule(),
                         savepoints.stoppedMs(),
                         savepoints.binsToCut(),
-                        savepoints.binsToCopy()));
+                        savepoints.binsToCopy()), null);
     }
 
     private static StuckView of(StuckView whole) {

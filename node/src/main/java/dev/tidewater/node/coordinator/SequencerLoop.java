@@ -1,5 +1,7 @@
 package dev.tidewater.node.coordinator;
 
+import dev.tidewater.node.Threads;
+import dev.tidewater.node.Waits;
 import dev.tidewater.core.table.Sequencer;
 import dev.tidewater.core.table.TableBoard;
 import dev.tidewater.kafka.KafkaLog;
@@ -16,9 +18,9 @@ final class SequencerLoop {
     private SequencerLoop() {}
 
     /// Does nothing for a job without shared tables.
-    static void start(Cluster cluster, TableBoard board, int summaryInterval) {
+    static void start(Threads threads, Cluster cluster, TableBoard board, int summaryInterval) {
         if (!cluster.layout().tableLogs().isEmpty()) {
-            Thread.ofPlatform().name("sequencer").start(() -> run(cluster, board, summaryInterval));
+            threads.start("sequencer", () -> run(cluster, board, summaryInterval));
         }
     }
 
@@ -27,7 +29,8 @@ final class SequencerLoop {
             try (KafkaLog log = Retries.untilKafkaAnswers(cluster.kafka(), KafkaLog::open)) {
                 Sequencer sequencer = new Sequencer(cluster.layout(), board, log, new SystemClock(), summaryInterval);
                 while (sequencer.failure() == null) {
-                    log.poll(sequencer.doWork() ? 0 : sequencer.idleNs());
+                    Waits.heedInterrupt();
+log.poll(sequencer.doWork() ? 0 : sequencer.idleNs());
                 }
                 LOG.warn("Starting afresh: {}", sequencer.failure());
             }

@@ -13,7 +13,7 @@ import java.util.function.UnaryOperator;
 /// Changes to a [JobRecord]. Each is a later record of the job's topic, which holds the whole changed record and the
 /// next number. Of several with one number only the first counts, so no change overwrites one that it has not seen.
 ///
-/// A node reads the record once, at its start, and releases before 0.5.0 see no amendment.
+/// A node heeds those of a resize, and others only at its start. Releases before 0.5.0 see no amendment.
 
 final class Amendments {
     private static final String START = "{\"amendment\":";

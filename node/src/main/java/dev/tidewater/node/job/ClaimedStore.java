@@ -1,5 +1,6 @@
 package dev.tidewater.node.job;
 
+import java.util.function.UnaryOperator;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
@@ -10,10 +11,17 @@ import java.util.List;
 public final class ClaimedStore implements CheckpointStore {
     private final CheckpointStore store;
     private final String job;
+private final UnaryOperator<String> folders;
     private volatile boolean isClaimed;
 
     /// @param job its id
     public ClaimedStore(CheckpointStore store, String job) {
+this(store, job, UnaryOperator.identity());
+}
+
+/// @param folders gives the name that each has in the store
+public ClaimedStore(CheckpointStore store, String job, UnaryOperator<String> folders) {
+this.folders = folders;
         this.store = store;
         this.job = job;
     }
@@ -32,32 +40,32 @@ public final class ClaimedStore implements CheckpointStore {
 
     @Override
     public void put(String folder, String name, Content content) throws IOException {
-        claimed().put(folder, name, content);
+        claimed().put(folders.apply(folder), name, content);
     }
 
     @Override
     public byte[] get(String folder, String name) throws IOException {
-        return claimed().get(folder, name);
+        return claimed().get(folders.apply(folder), name);
     }
 
     @Override
     public void read(String folder, String name, long offset, byte[] into, int length) throws IOException {
-        claimed().read(folder, name, offset, into, length);
+        claimed().read(folders.apply(folder), name, offset, into, length);
     }
 
     @Override
     public List<String> list(String folder) throws IOException {
-        return claimed().list(folder);
+        return claimed().list(folders.apply(folder));
     }
 
     @Override
     public void delete(String folder, String name) throws IOException {
-        claimed().delete(folder, name);
+        claimed().delete(folders.apply(folder), name);
     }
 
     @Override
     public void deleteAll(String folder, List<String> names) throws IOException {
-        claimed().deleteAll(folder, names);
+        claimed().deleteAll(folders.apply(folder), names);
     }
 
     @Override

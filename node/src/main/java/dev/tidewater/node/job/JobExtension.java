@@ -53,11 +53,11 @@ public final class JobExtension {
             Map<String, TopicIdentity> identities = setup.check(whole, job.durability());
             JobRecord amended = job.amend(
                     topics,
-                    newest -> newest.id().equals(job.id()) && Objects.equals(newest.wiring(), job.wiring())
+                    newest -> newest.id().equals(job.id()) && Objects.equals(newest.wiring(), job.wiring()) && newest.successor() == null && newest.suffix().equals(job.suffix())
                             ? newest.rewired(wiring, identities)
                             : newest);
             if (!wiring.equals(amended.wiring())) {
-                throw new UserError("Another upgrade came first. Look at the versions, and try again.");
+                throw new UserError("Another upgrade came first, or a resize. Look at the versions, and try again.");
             }
         }
     }

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 /// @param sinkRetentionsMs the `retention.ms` that each sink had when the leader took its trimming over
 /// @param zoneRules see [ZoneRulesVersion]; null until a worker has recorded its own
 /// @param wiring null unless an upgrade has added a sink or a stage
+/// @param successor null unless a resize is under way
 public record JobRecord(
         int version,
         String id,
@@ -52,7 +53,7 @@ public record JobRecord(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Conversion conversion,
         Map<String, Long> sinkRetentionsMs,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zoneRules,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Wiring wiring) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Wiring wiring, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Incarnation successor) {
     static final int VERSION = Formats.NEWEST;
 
     private record Versioned(int version) {}
@@ -60,6 +61,9 @@ public record JobRecord(
     public JobRecord {
         sinkRetentionsMs = Objects.requireNonNullElse(sinkRetentionsMs, Map.of());
     }
+
+    /// What a resize changes.
+    public record Incarnation(JobSpec spec, Map<String, TopicIdentity> topics) {}
 
     public static Optional<JobRecord> read(Topics topics, String name) {
         return new Amendments(slot(topics, name)).read();
@@ -91,7 +95,7 @@ public record JobRecord(
                 converted,
                 sinkRetentionsMs,
                 zoneRules,
-                wiring);
+                wiring, successor);
     }
 
     public JobRecord withSinkRetention(String sink, Duration retention) {
@@ -111,7 +115,7 @@ public record JobRecord(
                 conversion,
                 all,
                 zoneRules,
-                wiring);
+                wiring, successor);
     }
 
     JobRecord withZoneRules(String rules) {
@@ -129,7 +133,7 @@ public record JobRecord(
                 conversion,
                 sinkRetentionsMs,
                 rules,
-                wiring);
+                wiring, successor);
     }
 
     JobRecord rewired(Wiring extended, Map<String, TopicIdentity> all) {
@@ -147,7 +151,25 @@ public record JobRecord(
                 conversion,
                 sinkRetentionsMs,
                 zoneRules,
-                extended);
+                extended, successor);
+    }
+
+    JobRecord with(Incarnation own, @Nullable Incarnation next) {
+        return new JobRecord(version, id, name, fingerprint, params, own.spec, durability, fencing, own.topics, store, conversion, sinkRetentionsMs, zoneRules, wiring, next);
+    }
+
+    JobRecord withSuccessor(@Nullable Incarnation next) {
+        return with(new Incarnation(spec, topics), next);
+    }
+
+    /// The record as the successor goes by it.
+    public Optional<JobRecord> ofSuccessor() {
+        return Optional.ofNullable(successor).map(next -> with(next, null));
+    }
+
+    /// Tells apart what two layouts of one job keep side by side. It is empty until the job is resized.
+    public String suffix() {
+        return spec.resizing() == null ? "" : "." + spec.incarnation();
     }
 
     /// The job's first version, with the sinks and stages that upgrades have added.
@@ -161,8 +183,12 @@ public record JobRecord(
     }
 
     private static WriteOnceRecord slot(Topics topics, String name) {
-        return new WriteOnceRecord(topics, name + ".job");
-    }
+        return new WriteOnceRecord(topics, topicOf(name));
+}
+
+public static String topicOf(String name) {
+return name + ".job";
+}
 
     static JobRecord decode(byte[] json) {
         int version = Json.read(json, Versioned.class).version();
@@ -217,10 +243,12 @@ public record JobRecord(
                                 setting.name(),
                                 recorded instanceof Enum<?> constant ? Values.word(constant) : recorded,
                                 config.text(setting))));
+if (spec.resizing() == null) {
         compare.accept(Setting.LANES, spec.lanes());
         compare.accept(Setting.BINS, spec.bins());
         compare.accept(Setting.EXCHANGE_LANES, spec.exchangeLanes());
         compare.accept(Setting.EXCHANGE_BINS, spec.exchangeBins());
+}
         compare.accept(Setting.DURABILITY, durability);
         compare.accept(Setting.FENCING, fencing);
         if (config.find(Setting.STORE).isPresent()

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 /// The logbook in the checkpoint store. Each entry is a file of gzipped JSON, which gives it a checksum.
 public final class StoredLogbook implements LogbookStore {
     private static final Logger LOG = LoggerFactory.getLogger(StoredLogbook.class);
-    private static final String FOLDER = "logbook";
+    public static final String FOLDER = "logbook";
     /// The format's version.
     private static final String SUFFIX = ".1";
 

@@ -1,5 +1,6 @@
 package dev.tidewater.node.link;
 
+import java.util.function.BiConsumer;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.Formats;
@@ -37,16 +38,17 @@ public final class LinkServer implements AutoCloseable {
     private final Map<Long, List<Channel>> writers = new ConcurrentHashMap<>();
     private final Token token;
     private final String job;
-    private final Consumer<WorkerMessage> inbox;
+    private final BiConsumer<String, WorkerMessage> inbox;
     private final Channel listener;
 
-    /// @param inbox is called on the link's thread, and must not block
+    /// @param job its id. A writer may add a suffix to that, which names its layout.
+/// @param inbox is given that suffix with each message, on the link's thread, and must not block
     public LinkServer(
             InetSocketAddress address,
             Optional<? extends SslContext> tls,
             Token token,
             String job,
-            Consumer<WorkerMessage> inbox) {
+            BiConsumer<String, WorkerMessage> inbox) {
         this.token = token;
         this.job = job;
         this.inbox = inbox;
@@ -87,6 +89,7 @@ public final class LinkServer implements AutoCloseable {
 
     private final class Connection extends Frames {
         private @Nullable Long writer;
+private String layout = "";
 
         @Override
         boolean isTrusted() {
@@ -96,7 +99,7 @@ public final class LinkServer implements AutoCloseable {
         @Override
         void onFrame(Channel channel, byte[] content) {
             if (writer != null) {
-                inbox.accept(
+                inbox.accept(layout, 
                         FrontierFrames.isOne(content)
                                 ? FrontierFrames.read(content)
                                 : Json.read(content, WorkerMessage.class));
@@ -113,6 +116,7 @@ public final class LinkServer implements AutoCloseable {
                 return;
             }
             writer = hello.writer();
+layout = hello.job().substring(job.length());
             Frames.send(
                     channel,
                     hello.format() > Formats.FIRST
@@ -128,7 +132,7 @@ public final class LinkServer implements AutoCloseable {
             if (hello.version() != Hello.VERSION) {
                 return "it speaks version " + hello.version() + ", not " + Hello.VERSION;
             }
-            return job.equals(hello.job()) ? null : "it runs another job, or uses another Kafka cluster";
+            return String.valueOf(hello.job()).startsWith(job) ? null : "it runs another job, or uses another Kafka cluster";
         }
 
         @Override
@@ -143,7 +147,7 @@ public final class LinkServer implements AutoCloseable {
                 writers.remove(writer);
             }
             if (isNewest) {
-                inbox.accept(new WorkerMessage.Disconnected(writer));
+                inbox.accept(layout, new WorkerMessage.Disconnected(writer));
             }
         }
     }

@@ -1,5 +1,6 @@
 package dev.tidewater.node.worker;
 
+import java.util.function.Function;
 import dev.tidewater.core.savepoint.Exporter;
 import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.node.Waits;
@@ -25,6 +26,7 @@ final class BackgroundExporter implements Exporter {
     private static final Duration STRETCH = Duration.ofMillis(2);
 
     private final CheckpointStore store;
+private final Function<String, CheckpointStore> places;
 
     @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
     private final Executor thread = Executors.newSingleThreadExecutor(Thread.ofPlatform()
@@ -36,7 +38,9 @@ final class BackgroundExporter implements Exporter {
 
     private long restedNs;
 
-    BackgroundExporter(CheckpointStore store) {
+    /// @param places gives a savepoint's, by its URL
+BackgroundExporter(CheckpointStore store, Function<String, CheckpointStore> places) {
+this.places = places;
         this.store = store;
     }
 
@@ -62,7 +66,7 @@ final class BackgroundExporter implements Exporter {
         for (int tries = 1; ; tries++) {
             restedNs = System.nanoTime();
             pause(result);
-            try (CheckpointStore target = CheckpointStore.attach(task.url())) {
+            try (CheckpointStore target = places.apply(task.url())) {
                 // All of the state passes through once, and would push out the cells that events need.
                 store.avoidPageCache();
                 target.avoidPageCache();

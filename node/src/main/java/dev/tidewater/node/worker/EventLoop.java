@@ -72,6 +72,7 @@ final class EventLoop implements Runnable {
     private volatile boolean leaving;
     private volatile boolean ceasing;
     private volatile boolean vacated;
+private volatile boolean stopped;
 
     EventLoop(Shared shared, int thread) {
         this.shared = shared;
@@ -81,7 +82,7 @@ final class EventLoop implements Runnable {
     @Override
     public void run() {
         shared.process.join();
-        for (boolean isFirst = true; !leaving; isFirst = false) {
+        for (boolean isFirst = true; !leaving && !stopped; isFirst = false) {
             long startNs = System.nanoTime();
             runWriter(isFirst);
             if (System.nanoTime() - startNs < SHORT_LIFE.toNanos()) {
@@ -117,7 +118,7 @@ final class EventLoop implements Runnable {
                 Guard.ofThisThread().onHang(hang -> shared.hangs.begin(hang, worker));
                 drive(worker, log, stalls);
                 link = null;
-                LOG.warn("Writer {} has retired: {}", writer, worker.retired());
+                LOG.warn("Writer {} has retired: {}", writer, stopped ? "the job has another layout" : worker.retired());
                 if (worker.isOutgrown()) {
                     shared.rewire.run();
                 }
@@ -126,7 +127,7 @@ final class EventLoop implements Runnable {
     }
 
     private void drive(Worker worker, KafkaLog log, StallWatch stalls) {
-        while (worker.retired() == null) {
+        while (worker.retired() == null && !stopped) {
             stalls.onTurn();
             if (ceasing) {
                 vacated = worker.cease();
@@ -144,6 +145,11 @@ final class EventLoop implements Runnable {
             log.poll(worked ? 0 : worker.idleNs());
         }
     }
+
+/// Ends it, with no word to anyone.
+void stop() {
+stopped = true;
+}
 
     void leave() {
         leaving = true;

@@ -1,5 +1,7 @@
 package dev.tidewater.node.worker;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.tidewater.api.guard.Guard;
 import dev.tidewater.state.StateHost;
 import java.io.IOException;
@@ -17,19 +19,38 @@ final class MemoryWatch implements Runnable {
     private static final Duration INTERVAL = Duration.ofMillis(100);
 
     private final MemoryPlan plan;
-    private final StateHost state;
+    private final List<StateHost> caches = new ArrayList<>();
 
-    private MemoryWatch(MemoryPlan plan, StateHost state) {
+    private MemoryWatch(MemoryPlan plan) {
         this.plan = plan;
-        this.state = state;
+    }
+
+    /// Has a cache share the budget evenly with any other, until the result is closed.
+    synchronized AutoCloseable add(StateHost cache) {
+        caches.add(cache);
+        return () -> remove(cache);
+    }
+
+    private synchronized void remove(StateHost cache) {
+        caches.remove(cache);
+    }
+
+    private synchronized long residentBytes() {
+        return caches.stream().mapToLong(StateHost::residentBytes).sum();
+    }
+
+    private synchronized void share(long cacheBytes) {
+        caches.forEach(cache -> cache.resize(cacheBytes / caches.size()));
     }
 
     /// Only Linux says what a process holds. The heap has a guard of its own, against an input that would fill it.
-    static void start(MemoryPlan plan, StateHost state) {
+    static MemoryWatch start(MemoryPlan plan) {
+MemoryWatch watch = new MemoryWatch(plan);
         Guard.prepare();
         if (Files.exists(STATUS)) {
-            Thread.ofPlatform().daemon().name("memory-watch").start(new MemoryWatch(plan, state));
-        }
+            Thread.ofPlatform().daemon().name("memory-watch").start(watch);
+}
+return watch;
     }
 
     @Override
@@ -39,10 +60,10 @@ final class MemoryWatch implements Runnable {
         try {
             while (true) {
                 try {
-                    long others = anonymousBytes() - state.residentBytes() + sharedHeapBytes;
+                    long others = anonymousBytes() - residentBytes() + sharedHeapBytes;
                     // What was needed once will be again, so the cache takes a minute to grow back.
                     cacheBytes = Math.min(plan.cacheBytesBeside(others), cacheBytes + plan.cacheBytes() / 1024);
-                    state.resize(cacheBytes);
+                    share(cacheBytes);
                 } catch (OutOfMemoryError _) {
                     // An input may be filling the heap. If the heap stays full, the writers end the process.
                 }

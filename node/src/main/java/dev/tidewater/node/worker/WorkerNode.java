@@ -1,5 +1,17 @@
 package dev.tidewater.node.worker;
 
+import dev.tidewater.node.job.JobRecord;
+import dev.tidewater.node.RecordWatch;
+import java.util.HashSet;
+import java.util.Objects;
+import dev.tidewater.node.local.Directory;
+import java.util.Set;
+import java.nio.file.Files;
+import java.util.stream.Stream;
+import java.io.UncheckedIOException;
+import static java.util.Objects.requireNonNull;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentNavigableMap;
 import dev.tidewater.api.guard.JobProcess;
 import dev.tidewater.api.guard.Limits;
 import dev.tidewater.core.model.Site;
@@ -22,16 +34,17 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/// A running worker. Its threads last as long as the process.
+/// A running worker. It has writers for each layout that the job's record names.
 public final class WorkerNode {
-    private final String name;
-    private final Cluster cluster;
-    private final List<EventLoop> loops;
+    private final Writers.Host host;
+    private final Cluster first;
+
+    /// By incarnation.
+    private final ConcurrentNavigableMap<Integer, Writers> layouts = new ConcurrentSkipListMap<>();
 
     /// @param data holds its cache
     public WorkerNode(String name, Cluster cluster, Path data, Restart restart) throws IOException {
-        this.name = name;
-        this.cluster = cluster;
+        this.first = cluster;
         Config config = cluster.config();
         MemoryPlan memory = MemoryPlan.of(config);
         var _ = cluster.operator();
@@ -39,78 +52,67 @@ public final class WorkerNode {
             config.get(Setting.COORDINATORS)
                     .forEach(address -> PlainTraffic.check(config, address.getHostString(), Setting.COORDINATORS));
         }
-        EventLoop.Shared shared = new EventLoop.Shared(
-                name,
-                site(config),
-                () -> new EventLoop.Wired(cluster.layout(), kafka(cluster.kafka(), memory)),
-                () -> Retries.untilKafkaAnswers(cluster.kafka(), _ -> cluster.rewire()),
-                new BackgroundVersions(cluster.versions().guarded()),
-                BackgroundSizeLimit.of(cluster),
-                settings(config, memory),
-                StateHost.open(
-                        cluster.job().id(),
-                        data.resolve("cache"),
-                        cluster.openStore(),
-                        memory.cacheBytes(),
-                        memory.pageCacheBytes()),
-                new BackgroundExporter(cluster.openStore()),
-                new LinkClient(
-                        config.get(Setting.COORDINATORS),
-                        Tls.client(config),
-                        Token.of(config),
-                        cluster.job().id()),
-                new JobProcess(),
-                new HangReport(cluster.kafka(), restart),
-                CpuWatch.start(memory.threads()));
-        MemoryWatch.start(memory, shared.state());
-        loops = IntStream.range(0, memory.threads())
-                .mapToObj(thread -> new EventLoop(shared, thread))
-                .toList();
+        host = new Writers.Host(name, data, memory, MemoryWatch.start(memory), new BackgroundVersions(cluster.versions().guarded()), new JobProcess(), CpuWatch.start(memory.threads()), restart);
+        dropOtherCaches(data, cluster.job());
+        heed(cluster.job());
         config.find(Setting.HEALTH_PORT)
                 .ifPresent(port ->
                         HealthServer.start(new InetSocketAddress(config.get(Setting.LISTEN), port), this::isReady));
-        for (int thread = 0; thread < loops.size(); thread++) {
-            Thread.ofPlatform()
-                    .name("writer-" + thread)
-                    .stackSize(Limits.USUAL.stackBytes())
-                    .start(loops.get(thread));
+        new RecordWatch(cluster, this::heed).start();
+    }
+
+    private static List<JobRecord> layoutsOf(JobRecord job) {
+        return Stream.concat(Stream.of(job), job.ofSuccessor().stream()).toList();
+    }
+
+    /// The job may have been resized while this worker was down.
+    private static void dropOtherCaches(Path data, JobRecord job) throws IOException {
+        try (var caches = Files.newDirectoryStream(data, "{%1$s,%1$s.[0-9],%1$s.[0-9][0-9]}".formatted(Writers.CACHE))) {
+            for (Path cache : caches) {
+                if (layoutsOf(job).stream().noneMatch(layout -> cache.endsWith(Writers.CACHE + layout.suffix()))) {
+                    Directory.delete(cache);
+                }
+            }
         }
     }
 
-    /// The JVM's name is its process id and its host's name, and unlike a look-up of that it cannot fail.
-    private static Site site(Config config) {
-        return new Site(
-                config.find(Setting.RACK).orElse(""),
-                config.find(Setting.MACHINE)
-                        .orElseGet(() ->
-                                ManagementFactory.getRuntimeMXBean().getName().replaceFirst(".*@", "")));
+    private void heed(JobRecord job) {
+        if (!layouts.isEmpty() && job.spec().incarnation() < layouts.firstKey()) {
+            return;
+        }
+        Set<Integer> gone = new HashSet<>(layouts.keySet());
+        for (JobRecord layout : layoutsOf(job)) {
+            gone.remove(layout.spec().incarnation());
+            Writers running = layouts.get(layout.spec().incarnation());
+            if (running == null) {
+                layouts.put(layout.spec().incarnation(), start(layout));
+            } else if (!Objects.equals(running.cluster.job().spec().resizing(), layout.spec().resizing())) {
+                running.cluster.update(layout);
+            }
+        }
+        gone.forEach(incarnation -> requireNonNull(layouts.remove(incarnation)).close());
     }
 
-    private static KafkaConfig kafka(KafkaConfig given, MemoryPlan memory) {
-        return given.properties().containsKey(KafkaConfig.FETCH_BUFFER_BYTES)
-                ? given
-                : given.withProperty(KafkaConfig.FETCH_BUFFER_BYTES, Long.toString(memory.fetchBytes()));
+    private Writers start(JobRecord layout) {
+        try {
+            return new Writers(host, first.as(layout));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
-    private static WorkerSettings settings(Config config, MemoryPlan memory) {
-        WorkerSettings usual = WorkerSettings.DEFAULT;
-        return new WorkerSettings(
-                usual.heartbeatMs(),
-                config.get(Setting.CHECKPOINT_INTERVAL).toMillis(),
-                memory.heldBytes(),
-                memory.backlogBytes(),
-                memory.agendaBytes(),
-                usual.handoffBoundMs(),
-                usual.sliceItems());
+    /// Those of the layout that has the output.
+    private List<EventLoop> loops() {
+        return layouts.firstEntry().getValue().loops;
     }
 
     /// Whether the leader knows all of its writers.
     public boolean isReady() {
-        return loops.stream().allMatch(EventLoop::hearsLeader);
+        return loops().stream().allMatch(EventLoop::hearsLeader);
     }
 
-    /// Hands its bins over if it can, and returns when the process may end.
+    /// Hands its bins over if it can, and returns when the process may end. A successor's bins are taken over.
     public void leave() {
-        new Departure(name, loops, cluster).run(cluster.config().get(Setting.LEAVE_TIMEOUT));
+        new Departure(host.name(), loops(), first).run(first.config().get(Setting.LEAVE_TIMEOUT));
     }
 }

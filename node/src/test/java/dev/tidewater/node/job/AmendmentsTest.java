@@ -97,6 +97,6 @@ class AmendmentsTest {
                 null,
                 Map.of(),
                 null,
-                null);
+                null, null);
     }
 }

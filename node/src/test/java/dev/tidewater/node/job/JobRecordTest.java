@@ -43,7 +43,7 @@ class JobRecordTest {
                 null,
                 Map.of(),
                 null,
-                null);
+                null, null);
     }
 
     @ParameterizedTest

@@ -71,7 +71,7 @@ class StoredExtensionsTest {
                         null,
                         Map.of(),
                         null,
-                        null)
+                        null, null)
                 .propose(topics);
     }
 

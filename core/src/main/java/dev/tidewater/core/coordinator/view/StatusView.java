@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.view;
 
+import dev.tidewater.core.resize.ResizeRun;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidewater.core.message.Account;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /// @param stuck the inputs at which bins stand because their calls have hung, earliest first
 /// @param problems in words for an operator
 /// @param suggestions what an operator could improve, although nothing is wrong
+/// @param resize the last one that was asked of the present layout, if any
 public record StatusView(
         String job,
         String leader,
@@ -46,7 +48,7 @@ public record StatusView(
         @Nullable StoreView store,
         List<String> problems,
         List<String> suggestions,
-        SavepointsView savepoints) {
+        SavepointsView savepoints, @Nullable ResizeRun resize) {
     /// Releases before 0.5.0 list no stuck inputs, suggestions or savepoints.
     public StatusView {
         stuck = Objects.requireNonNullElse(stuck, List.of());
@@ -87,7 +89,7 @@ public record StatusView(
                 store,
                 Stream.concat(more.stream(), problems.stream()).toList(),
                 suggestions,
-                savepoints);
+                savepoints, resize);
     }
 
     /// One worker, over all its threads. A drain is done when `bins` is 0 while the job is `running`.

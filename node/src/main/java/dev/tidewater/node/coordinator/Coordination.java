@@ -1,0 +1,109 @@
+package dev.tidewater.node.coordinator;
+
+import dev.tidewater.core.coordinator.runtime.Outbox;
+import java.util.List;
+import dev.tidewater.node.Threads;
+import dev.tidewater.node.Retries;
+import dev.tidewater.node.http.Route;
+import dev.tidewater.core.coordinator.Coordinator;
+import dev.tidewater.core.coordinator.frontier.Aggregator;
+import dev.tidewater.core.coordinator.frontier.ExchangeBoard;
+import dev.tidewater.core.coordinator.retention.PointCatalog;
+import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
+import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.plan.PaceLimits;
+import dev.tidewater.kafka.SourceLimits;
+import dev.tidewater.kafka.Topics;
+import dev.tidewater.node.Cluster;
+import dev.tidewater.node.Restart;
+import dev.tidewater.node.config.Config;
+import dev.tidewater.node.config.Setting;
+import dev.tidewater.node.config.Tls;
+import dev.tidewater.node.config.Token;
+import dev.tidewater.node.http.ApiHandler;
+import dev.tidewater.node.http.ApiServer;
+import dev.tidewater.node.job.StoredLogbook;
+import dev.tidewater.node.job.VersionStore;
+import dev.tidewater.node.link.LinkServer;
+import dev.tidewater.state.io.SystemClock;
+import dev.tidewater.state.store.CheckpointStore;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.apache.kafka.common.KafkaException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// A coordinator's work for one of the job's layouts. The leader has two during a resize.
+final class Coordination implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Coordination.class);
+
+    final Cluster cluster;
+    final Topics topics;
+    final Threads threads = new Threads();
+    final CoordinatorLoop loop = new CoordinatorLoop();
+    final ExchangeBoard board = new ExchangeBoard();
+
+    private final AggregatorLoop aggregation = new AggregatorLoop();
+    private final Restart restart;
+
+    /// Starts what a layout needs even while it is silent.
+    Coordination(String name, Cluster cluster, CoordinatorSettings settings, Outbox outbox, Restart restart) throws IOException {
+        this.cluster = cluster;
+        this.restart = restart;
+        this.topics = threads.own(Retries.untilKafkaAnswers(cluster.kafka(), Topics::open));
+        StoredLogbook logbook = new StoredLogbook(cluster.openStore());
+        // The board keeps the workers' time by the monotonic clock, so all that read it need the same one.
+        SystemClock clock = new SystemClock();
+        Executor planner = threads.own(Executors.newSingleThreadExecutor(Thread.ofPlatform().name("planner").daemon().factory()));
+        threads.start("aggregator", () -> aggregation.run(cluster.kafka(), log -> new Aggregator(cluster.layout(), board, log, clock)));
+        SequencerLoop.start(threads, cluster, board.tables, settings.summaryInterval());
+        new Janitor(cluster, loop, topics).start(threads);
+        threads.start("coordinator", () -> {
+            loop.run(cluster.kafka(), log -> new Coordinator(name, cluster.layout(), settings, log, outbox, board, logbook, clock, planner::execute));
+            restart.now();
+        });
+    }
+
+    /// Starts the rest, once the layout is the job's, and returns its API.
+    List<Route> serve(VersionStore versions) throws IOException {
+        BrokerWatch brokers = new BrokerWatch(cluster, loop);
+        brokers.start(threads);
+        if (cluster.job().spec().format() < Formats.FOURTH) {
+            threads.start("source-limits", () -> raiseSourceLimits(cluster));
+        }
+        threads.start("extensions", () -> new ExtensionGuard(cluster).afterStart(restart::now));
+        threads.start("archivist", new Archivist(cluster, versions, loop));
+        return new Endpoints(cluster, () -> versions, loop, brokers::problems).routes();
+    }
+
+    int incarnation() {
+        return cluster.job().spec().incarnation();
+    }
+
+    /// A job of an earlier release may be restarted without `up` or `create`. Its nodes need not have the right to do
+    /// this.
+    private static void raiseSourceLimits(Cluster cluster) {
+        try (Topics topics = Topics.open(cluster.kafka())) {
+            SourceLimits.raise(topics, cluster.layout());
+        } catch (KafkaException e) {
+            LOG.warn("Unless that has been done, {}", e.getMessage());
+        }
+    }
+
+    void deliver(WorkerMessage message) {
+        if (message instanceof WorkerMessage.Frontiers report) {
+            aggregation.deliver(report);
+        } else {
+            loop.deliver(message);
+        }
+    }
+
+    @Override
+    public void close() {
+        threads.close();
+    }
+}

@@ -1,0 +1,171 @@
+package dev.tidewater.node.coordinator;
+
+import dev.tidewater.core.coordinator.Coordinator;
+import java.util.HashSet;
+import java.util.Set;
+import dev.tidewater.core.resize.Sizes;
+import dev.tidewater.node.Waits;
+import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.node.job.VersionStore;
+import dev.tidewater.node.http.Standing;
+import org.slf4j.Logger;
+import dev.tidewater.kafka.Causes;
+import java.time.Instant;
+import dev.tidewater.core.resize.ResizeRun;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import dev.tidewater.node.job.JobResize;
+import dev.tidewater.core.coordinator.cluster.RefusedException;
+import dev.tidewater.node.config.Setting;
+import java.nio.file.Path;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import dev.tidewater.node.config.UserError;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.resize.Resizing;
+import dev.tidewater.node.job.JobRecord;
+import dev.tidewater.state.savepoint.SavepointException;
+import dev.tidewater.state.restore.Division;
+import static java.util.Objects.requireNonNull;
+import java.util.Optional;
+import org.apache.kafka.common.KafkaException;
+
+/// Carries out what the cluster's ledger says of a resize, while its coordinator leads.
+final class Resizer implements Runnable {
+    private static final Logger LOG = LoggerFactory.getLogger(Resizer.class);
+    private static final Duration POLL = Duration.ofMillis(250);
+
+    /// While output may be waiting.
+    private static final Duration URGENT_POLL = Duration.ofMillis(10);
+
+    private static final Duration RETRY = Duration.ofSeconds(30);
+
+    private final CoordinatorNode node;
+    private final Coordination own;
+    private final VersionStore versions;
+    private final Path scratch;
+    private final JobResize steps;
+
+    /// The incarnations whose leftovers it has deleted.
+    private final Set<Integer> tidied = new HashSet<>();
+
+    private @Nullable Coordination successor;
+    private Instant nextTidying = Instant.MIN;
+
+    Resizer(CoordinatorNode node, Coordination own, VersionStore versions, Path scratch) {
+        this.node = node;
+        this.own = own;
+        this.versions = versions;
+        this.scratch = scratch;
+        this.steps = new JobResize(own.cluster, own.topics);
+    }
+
+    @Override
+    public void run() {
+        while (true) {
+            Duration rest = POLL;
+            try {
+                if (own.loop.standing() == Standing.STANDS_BY) {
+                    dropSuccessor();
+                } else {
+                    Optional<ResizeRun> run = own.loop.view(leader -> leader.resizes().recorded());
+                    run.ifPresent(this::act);
+                    if (successor == null) {
+                        tidy(run);
+                    } else if (run.isEmpty() || run.get().pause() != null) {
+                        rest = URGENT_POLL;
+                    }
+                }
+            } catch (RefusedException _) {
+                // It has just been deposed.
+            } catch (RuntimeException e) {
+                Waits.heedInterrupt();
+                LOG.warn("A step of the resize is tried again: {}", e.toString());
+            }
+            Waits.sleep(rest);
+        }
+    }
+
+    private void act(ResizeRun run) {
+        if (successor != null && successor.incarnation() != run.incarnation()) {
+            dropSuccessor();
+        }
+        switch (run.state()) {
+            case DIVIDING -> {
+                String failure = divide(run);
+                var _ = own.loop.view(leader -> {
+                    leader.resizes().onDivided(run, failure);
+                    return true;
+                });
+            }
+            case FOLLOWING -> {
+                if (successor == null) {
+                    steps.successorIn(run).ifPresent(this::follow);
+                }
+            }
+            case DECIDED -> Optional.ofNullable(successor).map(next -> next.cluster.job()).or(() -> steps.successorIn(run))
+                    .ifPresent(next -> node.heed(steps.takeOver(next, requireNonNull(run.takeover()))));
+            case SAVING, DONE, FAILED -> dropSuccessor();
+        }
+    }
+
+    /// Returns why it has failed, or null. The leader keeps half of its heap and cores for leading.
+    private @Nullable String divide(ResizeRun run) {
+        Division.Means all = Division.Means.ofProcess(scratch);
+        try {
+            LOG.info("Dividing the state among {}", run.sizes());
+            steps.divide(run, versions, new Division.Means(scratch, Math.ceilDiv(all.threads(), 2), all.bufferBytes(), all.sizes(), all.random()));
+            return null;
+        } catch (KafkaException e) {
+            if (Causes.mayPass(e)) {
+                throw e;
+            }
+            return "Kafka refuses its topics or partitions: " + Causes.of(e);
+        } catch (IOException | UncheckedIOException e) {
+            return "the leader cannot divide the state: " + e;
+        } catch (SavepointException | UserError | IllegalArgumentException e) {
+            return e.getMessage();
+        }
+    }
+
+    private void follow(JobRecord next) {
+        long workers = own.loop.view(Coordinator::status).workers().stream().filter(StatusView.WorkerView::alive).count();
+        successor = node.follow(next, workers);
+        own.board.resize.setSuccessor(successor.board.resize);
+    }
+
+    private void dropSuccessor() {
+        if (successor != null) {
+            own.board.resize.setSuccessor(null);
+            node.drop(successor);
+            successor = null;
+        }
+    }
+
+    /// The former layouts stay until this one has a restore point. Its savepoint stays for `verify`, for as long as
+    /// the input after it does.
+    private void tidy(Optional<ResizeRun> last) {
+        JobSpec spec = own.cluster.job().spec();
+        Resizing resizing = spec.resizing();
+        int end = last.map(run -> run.incarnation() + (run.state() == ResizeRun.State.FAILED ? 1 : 0)).orElse(spec.incarnation() + 1);
+        Instant expiry = Instant.ofEpochMilli(spec.startMs()).plus(own.cluster.config().get(Setting.INPUT_RETENTION));
+        for (int each = resizing == null ? spec.incarnation() + 1 : resizing.firstIncarnation(); each < end && Instant.now().isAfter(nextTidying); each++) {
+            try {
+                if (tidied.contains(each) || (each == spec.incarnation() && Instant.now().isBefore(expiry))
+                        || (each <= spec.incarnation() && !own.loop.view(leader -> leader.needs().hasRestorePoint()))) {
+                    continue;
+                }
+                if (each == spec.incarnation()) {
+                    steps.removeSavepoint(each);
+                } else {
+                    steps.remove(each, last.map(ResizeRun::sizes).orElse(Sizes.of(spec)));
+                }
+                tidied.add(each);
+            } catch (IOException | KafkaException e) {
+                LOG.warn("What a resize has left behind is deleted later: {}", e.toString());
+                nextTidying = Instant.now().plus(RETRY);
+            }
+        }
+    }
+}

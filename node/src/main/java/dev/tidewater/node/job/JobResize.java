@@ -1,0 +1,144 @@
+package dev.tidewater.node.job;
+
+import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.state.savepoint.SavepointWriter;
+import dev.tidewater.core.model.LaneId;
+import java.util.Objects;
+import java.util.Set;
+import dev.tidewater.core.resize.Sizes;
+import java.util.Map;
+import dev.tidewater.kafka.TopicSetup;
+import dev.tidewater.node.Cluster;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.resize.ResizeRun;
+import dev.tidewater.state.store.CheckpointStore;
+import java.io.IOException;
+import dev.tidewater.core.resize.Successor;
+import dev.tidewater.core.resize.Takeover;
+import java.util.List;
+import dev.tidewater.state.savepoint.Savepoint;
+import dev.tidewater.state.format.StoreFile;
+import dev.tidewater.node.config.UserError;
+import dev.tidewater.core.model.JobSpec;
+import java.util.TreeMap;
+import dev.tidewater.core.resize.Resizing;
+import java.util.function.UnaryOperator;
+import dev.tidewater.core.savepoint.SaveOrder;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.kafka.TopicIdentity;
+import dev.tidewater.state.restore.Division;
+import java.util.Optional;
+import dev.tidewater.core.model.Topic;
+import dev.tidewater.kafka.Topics;
+
+/// The steps of a resize that need the store or the job's record. Each blocks, and may be repeated by any leader.
+///
+/// @param cluster as the layout sees it that has the output
+public record JobResize(Cluster cluster, Topics topics) {
+    /// Makes the successor's topics and first checkpoints, and adds it to the job's record.
+    public void divide(ResizeRun run, VersionStore versions, Division.Means means) throws IOException {
+        if (successorIn(run).isPresent()) {
+            return;
+        }
+        JobRecord job = cluster.job();
+        try (CheckpointStore files = cluster.placeOf(run.url());
+                CheckpointStore store = cluster.storeOf("." + run.incarnation())) {
+            Savepoint savepoint = Savepoint.open(files);
+            JobSpec spec = Successor.of(cluster.layout(), run, savepoint.id(), savepoint.job(), topics::endOffsets);
+            Layout layout = new Layout(cluster.layout().graph(), spec);
+            Map<String, TopicIdentity> identities = createTopics(layout);
+            JobVersion version = JobVersion.newestOf(savepoint.job().upgrades());
+            Division division = new Division(layout.of(version, versions.graph(version)), store, Set.of(), means);
+            JobRecord.Incarnation next = new JobRecord.Incarnation(
+                    Successor.divided(spec, division.join(List.of(division.write(savepoint, Division.Part.ALL)))), identities);
+            amend(newest -> {
+                if (!Objects.equals(newest.wiring(), job.wiring())) {
+                    throw new UserError("an upgrade that adds topics has yet to finish");
+                }
+                return incarnationAfter(newest) < run.incarnation() ? newest.withSuccessor(next) : newest;
+            });
+        }
+    }
+
+    private Map<String, TopicIdentity> createTopics(Layout next) {
+        Map<String, TopicIdentity> all = new TreeMap<>(cluster.job().topics());
+        List<Topic> added = next.topics().stream().filter(topic -> !all.containsKey(topic.name())).toList();
+        TopicSetup setup = new TopicSetup(topics);
+        setup.checkGrowth(sourcesOf(next));
+        TopicClaims.checkAdded(topics, next, added);
+        setup.create(added, cluster.job().durability());
+        all.keySet().removeAll(ownTopicsOf(cluster.job().spec().incarnation()));
+        added.forEach(topic -> all.put(topic.name(), topics.identify(topic.name())));
+        sourcesOf(next).forEach(source -> all.computeIfPresent(source.name(), (_, was) -> new TopicIdentity(was.id(), source.partitions())));
+        return all;
+    }
+
+    private static List<Topic> sourcesOf(Layout layout) {
+        return layout.topics().stream().filter(topic -> topic.use() == Topic.Use.SOURCE).toList();
+    }
+
+    /// Those that no other incarnation uses.
+    private List<String> ownTopicsOf(int incarnation) {
+        int ending = cluster.job().spec().ownTopic("").length();
+        return cluster.layout().topics().stream()
+                .filter(topic -> Set.of(Topic.Use.LEDGER, Topic.Use.PULSE, Topic.Use.EXCHANGE).contains(topic.use()))
+                .map(topic -> JobSpec.numbered(topic.name().substring(0, topic.name().length() - ending), incarnation))
+                .toList();
+    }
+
+    private static int incarnationAfter(JobRecord job) {
+        return job.ofSuccessor().map(next -> next.spec().incarnation()).orElse(0);
+    }
+
+    /// It leaves alone a record that has gone on to another layout or job.
+    private JobRecord amend(UnaryOperator<JobRecord> change) {
+        JobRecord job = cluster.job();
+        return job.amend(topics, newest -> newest.id().equals(job.id()) && newest.suffix().equals(job.suffix()) ? change.apply(newest) : newest);
+    }
+
+    /// Empty until its state has been divided.
+    public Optional<JobRecord> successorIn(ResizeRun run) {
+        return amend(UnaryOperator.identity()).ofSuccessor().filter(next -> next.spec().incarnation() == run.incarnation());
+    }
+
+    /// Makes the successor the job, and returns the job's record.
+    ///
+    /// @param successor as [#successorIn] gave it
+    public JobRecord takeOver(JobRecord successor, Takeover takeover) {
+        return amend(newest -> newest.with(new JobRecord.Incarnation(Successor.takingOver(successor.spec(), takeover), successor.topics()), null));
+    }
+
+    /// Gives the sources a partition for each lane. Producers use them at once, so it has to follow [#takeOver].
+    public static void addPartitions(Layout layout, Topics topics) {
+        if (layout.spec().resizing() != null) {
+            new TopicSetup(topics).grow(sourcesOf(layout));
+        }
+    }
+
+    /// Deletes the checkpoints and topics of a former layout, or of a successor that has been given up.
+    ///
+    /// @param sizes at least as large as it was
+    public void remove(int incarnation, Sizes sizes) throws IOException {
+        amend(newest -> incarnationAfter(newest) == incarnation ? newest.withSuccessor(null) : newest);
+        JobSpec spec = cluster.job().spec();
+        Resizing resizing = spec.resizing();
+        boolean isFirst = resizing != null && incarnation == resizing.firstIncarnation();
+        try (CheckpointStore store = cluster.storeOf(isFirst ? "" : "." + incarnation)) {
+            for (Stage stage : cluster.layout().stages()) {
+                int lanes = stage.kind() == Stage.Kind.EXCHANGE ? sizes.exchangeLanes() : sizes.lanes();
+                for (int lane = 0; lane < lanes; lane++) {
+                    String folder = StoreFile.folder(new LaneId(stage.index(), lane));
+                    store.deleteAll(folder, store.list(folder));
+                }
+            }
+        }
+        removeSavepoint(incarnation);
+        new TopicSetup(topics).delete(ownTopicsOf(incarnation).stream().filter(topics.names()::contains).toList());
+    }
+
+    public void removeSavepoint(int incarnation) throws IOException {
+        try (CheckpointStore files = cluster.placeOf(SaveOrder.RESIZE + incarnation)) {
+            new SavepointWriter(files, cluster.job().id()).delete(cluster.layout().lanes());
+        }
+    }
+}
