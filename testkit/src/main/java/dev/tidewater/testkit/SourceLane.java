@@ -1,5 +1,7 @@
 package dev.tidewater.testkit;
 
+import org.jspecify.annotations.Nullable;
+import dev.tidewater.api.Partitioning;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -48,6 +50,9 @@ public final class SourceLane {
     private final Queue<Waiting> waiting = new PriorityQueue<>(
             Comparator.comparingLong(Waiting::timeMs).thenComparing(Waiting::cause, Arrays::compareUnsigned));
 
+/// The one whose partition has its records.
+private Lane read;
+
     private boolean awaitsStrays;
     private long lateMs;
     private long lastOffset = -1;
@@ -71,6 +76,7 @@ public final class SourceLane {
             throw new IllegalArgumentException(lane + " is not a source lane");
         }
         this.lane = lane;
+this.read = lane;
         this.lanes = lanes;
         this.partitioner = partitioner;
         this.run = new StageRun(topology, lane, onOutput, onExchange);
@@ -132,13 +138,13 @@ public final class SourceLane {
             ownMs = datedMs;
         }
         if (key != null && isKeyed && clock.waits() && ownMs > timeMs && !StageRun.isTooLarge(key, input.value())) {
-            Input.Origin place = requireNonNullElse(input.origin(), new Input.Origin(lane, input.offset()));
+            Input.Origin place = requireNonNullElse(input.origin(), new Input.Origin(read, input.offset()));
             waiting.add(new Waiting(ownMs, Causes.ofEvent(place.lane(), place.offset()), input));
         } else if (signal instanceof Signal.Dated && clock.rejectsStraysAt(timeMs)) {
             run.reject(timeMs, key, input.value(), MISPLACED);
         } else {
             lateMs = signal instanceof Signal.Dated ? Math.max(0, timeMs - ownMs) : 0;
-            run.apply(timeMs, Causes.ofEvent(lane, input.offset()), key, input.value(), input.envelope());
+            run.apply(timeMs, Causes.ofEvent(read, input.offset()), key, input.value(), input.envelope());
         }
     }
 
@@ -158,7 +164,7 @@ public final class SourceLane {
         } else if (isKeyed && signal.rejectsLate()) {
             run.reject(timeMs, copy.key(), copy.value(), "the record is late, or has no usable timestamp");
         } else {
-            Lane last = new Lane(lane.stage(), Integer.MIN_VALUE + lane.index());
+            Lane last = new Lane(lane.stage(), Integer.MIN_VALUE + read.index());
             run.apply(timeMs, Causes.ofEvent(last, copy.offset()), copy.key(), copy.value(), copy.envelope());
         }
     }
@@ -226,15 +232,33 @@ public final class SourceLane {
     }
 
     /// Gives it the time that a restored job's lane has before its first record. It comes after [#awaitStrays].
-    public void setTime(long timeMs) {
-        clock.setTo(timeMs);
-    }
+    ///
+/// @param stampMs the largest timestamp that it has had, if that is later
+public void setTime(long timeMs, long stampMs) {
+clock.setTo(timeMs, stampMs);
+}
+
+/// Has it take its further records from a partition, as a lane of a resized job does.
+///
+/// @param partitioning holds from now on in place of what the job declares, unless it is null
+public void goOnIn(int partition, @Nullable Partitioning partitioning) {
+read = new Lane(lane.stage(), partition);
+lastOffset = -1;
+if (partitioning != null && awaitsStrays) {
+clock.declare(partitioning, Long.MIN_VALUE);
+}
+}
 
     /// Takes a record of a bridged topic's partition, to wait for its timestamp.
     public void keepBridged(int partition, Input original) {
+keep(lanes + partition, original);
+}
+
+/// The same for a record of one of the source's own partitions.
+public void keep(int partition, Input original) {
         waiting.add(new Waiting(
                 original.timestampMs(),
-                Causes.ofEvent(new Lane(lane.stage(), lanes + partition), original.offset()),
+                Causes.ofEvent(new Lane(lane.stage(), partition), original.offset()),
                 original));
     }
 

@@ -96,7 +96,12 @@ public sealed interface Control {
 
     /// Appends it with a [RollbackHeader].
     default void appendTo(Appender appender, Signer signer, LaneId lane, int rollback) {
-        ByteWriter out = new ByteWriter();
+appender.append(new Slice(), signedFor(signer, lane), RollbackHeader.with(rollback, new Header(HEADER, Slice.of(new byte[0]))));
+}
+
+/// Its record's value.
+default Slice signedFor(Signer signer, LaneId lane) {
+ByteWriter out = new ByteWriter();
         switch (this) {
             case Tick _ -> {}
             case Await _, Proceed _ -> {
@@ -150,10 +155,7 @@ public sealed interface Control {
         if (out.length() > 0) {
             signer.sign(out, lane, none, none);
         }
-        appender.append(
-                none,
-                out.length() > 0 ? new Slice().set(out) : none,
-                RollbackHeader.with(rollback, new Header(HEADER, Slice.of(new byte[0]))));
+        return out.length() > 0 ? new Slice().set(out) : none;
     }
 
     /// Reads a control record's value. Whatever Tidewater did not sign for this lane is a tick.

@@ -1,5 +1,6 @@
 package dev.tidewater.node.coordinator;
 
+import dev.tidewater.core.resize.Takeover;
 import dev.tidewater.core.coordinator.Coordinator;
 import java.util.HashSet;
 import java.util.Set;
@@ -104,10 +105,16 @@ final class Resizer implements Runnable {
                     steps.successorIn(run).ifPresent(this::follow);
                 }
             }
-            case DECIDED -> Optional.ofNullable(successor).map(next -> next.cluster.job()).or(() -> steps.successorIn(run))
-                    .ifPresent(next -> node.heed(steps.takeOver(next, requireNonNull(run.takeover()))));
+case DECIDED -> takeOver(run, requireNonNull(run.takeover()));
             case SAVING, DONE, FAILED -> dropSuccessor();
         }
+    }
+
+    /// A successor that runs need not wait for the job's record, since any later leader would amend that too.
+    private void takeOver(ResizeRun run, Takeover takeover) {
+        Optional<Coordination> running = Optional.ofNullable(successor);
+        running.ifPresent(next -> next.board.resize.takeOver(takeover));
+        running.map(next -> next.cluster.job()).or(() -> steps.successorIn(run)).ifPresent(next -> node.heed(steps.takeOver(next, takeover)));
     }
 
     /// Returns why it has failed, or null. The leader keeps half of its heap and cores for leading.

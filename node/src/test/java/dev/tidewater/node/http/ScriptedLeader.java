@@ -131,7 +131,7 @@ final class ScriptedLeader {
                 new StatusView.StoreView(0, 0, 0, 0, null),
                 hasProblem ? List.of("worker-2, lane 0: " + usersText) : List.of(),
                 List.of(),
-                savepoints);
+                savepoints, null);
     }
 
     private WorkerView worker(int number, double busy) {

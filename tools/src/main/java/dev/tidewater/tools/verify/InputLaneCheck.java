@@ -1,5 +1,9 @@
 package dev.tidewater.tools.verify;
 
+import dev.tidewater.core.resize.Resizing;
+import static java.util.Objects.requireNonNull;
+import dev.tidewater.api.Partitioning;
+import dev.tidewater.core.resize.Splice;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.bin.FormerRecords;
 import dev.tidewater.core.bridge.Copies;
@@ -36,6 +40,7 @@ final class InputLaneCheck {
     private final LaneId lane;
     private final Partition partition;
     private final Marks marks;
+private final Splice splice;
     private final Rollbacks rollbacks;
     private final PointTimes points;
     private final Announcements announcements;
@@ -55,6 +60,7 @@ final class InputLaneCheck {
     private long stopOffset = Long.MAX_VALUE;
 
     private long inputs;
+private boolean isBeforeSplice;
     private boolean holdsCopies;
     private boolean hasLateCopy;
     private @Nullable Output lastReject;
@@ -88,11 +94,22 @@ final class InputLaneCheck {
         if (mayHaveStrays) {
             reference.awaitStrays(scope.layout().spec().trialEvents());
         }
+splice = new Splice(scope.layout(), lane);
+scope.firstVersion(lane).ifPresent(this::upgrade);
+Resizing resizing = scope.layout().spec().resizing();
+if (resizing != null) {
+isBeforeSplice = true;
+reference.goOnIn(lane.index() % resizing.formerLanes(), resizing.formerLanes() == 1 ? Partitioning.JAVA : imposed(resizing, resizing.formerAnyThrough()));
+}
         reference.follow(RecordedDecisions.of(scope, List.of(lane)));
         scope.tables().get().ifPresent(tables -> reference.readTables(tables::at));
         Optional.ofNullable(scope.starts().get(lane)).ifPresent(reference::startFrom);
         scope.saved().get().ifPresent(saved -> saved.fill(lane, reference));
         formerRecords = new FormerRecords(scope.layout(), lane);
+    }
+
+    private static @Nullable Partitioning imposed(Resizing resizing, int anyThrough) {
+        return JobVersion.newestOf(resizing.upgrades()).number() <= anyThrough ? Partitioning.ANY : null;
     }
 
     /// Returns the second pass that the lane needs, if forwards can reach it.
@@ -167,6 +184,11 @@ final class InputLaneCheck {
         for (JobVersion lost; (lost = announcements.pollBefore(record.offset())) != null; ) {
             upgrade(lost);
         }
+if (isBeforeSplice && !splice.isBefore(record.offset())) {
+isBeforeSplice = false;
+Resizing resizing = requireNonNull(scope.layout().spec().resizing());
+reference.goOnIn(lane.index(), imposed(resizing, resizing.anyThrough()));
+}
         Control control = marks.control(record);
         Origin origin = marks.origin(record);
         if (rollbacks.passOver(record, control, origin)
@@ -190,9 +212,7 @@ final class InputLaneCheck {
         lastReject = null;
         bridged.onRecord(record.timestamp());
         reference.accept(
-                new Input(
-                        record.offset(),
-                        stampMs,
+                new Input(Splice.inPartition(record.offset()), stampMs,
                         key,
                         record.value(),
                         control != null,

@@ -1,5 +1,10 @@
 package dev.tidewater.tools.verify;
 
+import java.util.concurrent.ConcurrentHashMap;
+import dev.tidewater.core.resize.Resizing;
+import dev.tidewater.core.ledger.LaneLedger;
+import java.util.stream.Collectors;
+import dev.tidewater.core.model.SourceOrder;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.graph.Graph;
@@ -38,6 +43,7 @@ final class SavedStart {
     private final boolean isOwn;
     private final Set<String> dropped;
     private final Graph graph;
+private final Map<LaneId, Map<Integer, Long>> copied = new ConcurrentHashMap<>();
     private final Map<String, Node.Keyed> operators = new HashMap<>();
 
     SavedStart(Savepoint savepoint, Layout layout, Function<JobVersion, Graph> versions) {
@@ -47,7 +53,7 @@ final class SavedStart {
         this.isOwn = start == null || !start.savepoint().equals(savepoint.id());
         this.dropped = start == null || isOwn ? Set.of() : Set.copyOf(start.dropped());
         this.graph = savepoint.job().upgrades().stream()
-                .filter(version -> isOwn && version.number() == savepoint.job().version())
+                .filter(version -> (isOwn || layout.spec().resizing() != null) && version.number() == savepoint.job().version())
                 .findFirst()
                 .map(versions)
                 .orElse(layout.graph());
@@ -58,8 +64,21 @@ final class SavedStart {
         }
     }
 
-    /// Output of an earlier time is not compared.
-    long firstMs() {
+        /// A stage's output of an earlier time is not compared.
+    long firstMs(int stage) {
+        Resizing resizing = layout.spec().resizing();
+        return isOwn || resizing == null ? runFromMs() : requireNonNull(resizing.takeover()).timeMs(stage);
+    }
+
+    /// For each partition, the offset of the last record whose copy had reached the lane that had a lane's keys.
+    Map<Integer, Long> copiedTo(LaneId lane) {
+        return copied.computeIfAbsent(lane, _ -> sharesOf(lane).stream()
+                .flatMap(share -> Unchecked.get(() -> savepoint.counts(share)).stream())
+                .flatMap(bin -> bin.copied().entrySet().stream())
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max)));
+    }
+
+    private long runFromMs() {
         return isOwn ? savepoint.job().timeMs() : Long.MIN_VALUE;
     }
 
@@ -82,20 +101,25 @@ final class SavedStart {
     }
 
     void fill(LaneId lane, SourceLane reference) {
-        StateVisitor state = reference.startAt(firstMs());
+        StateVisitor state = reference.startAt(runFromMs());
         if (!isOwn) {
-            reference.setTime(layout.spec().startMs());
+            SourceOrder order = new LaneLedger(layout, lane).origin().order();
+reference.setTime(layout.spec().startMs(), order == null ? 0 : order.stampMs());
         }
         read(lane, item -> {
             show(item, state);
             if (!isOwn && item instanceof Item.Waiting waiting) {
-                reference.keepBridged(waiting.partition(), inputOf(waiting));
+                if (layout.spec().resizing() != null && layout.goesByStamps(layout.stage(lane.stage()))) {
+reference.keep(waiting.partition(), inputOf(waiting));
+} else {
+reference.keepBridged(waiting.partition(), inputOf(waiting));
+}
             }
         });
     }
 
     void fill(LaneId lane, LaterStages reference) {
-        StateVisitor state = reference.startAt(lane.stage(), firstMs());
+        StateVisitor state = reference.startAt(lane.stage(), runFromMs());
         int lanes = layout.stage(lane.stage()).lanes();
         read(lane, item -> {
             show(item, state);

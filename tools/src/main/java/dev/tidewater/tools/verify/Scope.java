@@ -1,5 +1,6 @@
 package dev.tidewater.tools.verify;
 
+import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.Logbook;
@@ -62,6 +63,16 @@ record Scope(
         return start != null
                 ? start.offset()
                 : layout.spec().startOffset(layout.stage(lane.stage()).partition(lane.index()));
+    }
+
+    /// The offset of the last record of a partition whose copy a lane had before the check's start.
+    long lastCopied(LaneId lane, Partition from) {
+        return logs instanceof SplicedLogs spliced ? spliced.lastCopied(lane, from.index()) : -1;
+    }
+
+    /// The version with which a resized job's lane began, unless that is the first.
+    Optional<JobVersion> firstVersion(LaneId lane) {
+        return new LaneLedger(layout, lane).origin().versions().stream().findAny();
     }
 
     /// Where the check stops in a partition, or [Long#MAX_VALUE] while that is not known.

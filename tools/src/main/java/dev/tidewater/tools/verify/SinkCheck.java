@@ -1,5 +1,6 @@
 package dev.tidewater.tools.verify;
 
+import dev.tidewater.core.resize.Splice;
 import dev.tidewater.api.Headers;
 import dev.tidewater.api.graph.Outgoing;
 import dev.tidewater.core.ledger.LaneLedger;
@@ -37,6 +38,7 @@ final class SinkCheck implements AutoCloseable {
     private final long firstMs;
 
     private final long[] sentBefore;
+private final Splice splice;
     private final TenureCheck.Writes writes;
     private @Nullable Finding stranger;
     private long expected;
@@ -55,9 +57,10 @@ final class SinkCheck implements AutoCloseable {
         this.partition = partition;
         this.patience = scope.patience();
         this.writes = writes;
+this.splice = new Splice(layout, lane);
         cursor = scope.logs().open(partition, layout.spec().startOffset(partition));
         bins = new BinOutput[stage.binsPerLane()];
-        firstMs = scope.saved().get().map(SavedStart::firstMs).orElse(Long.MIN_VALUE);
+        firstMs = scope.saved().get().map(saved -> saved.firstMs(lane.stage())).orElse(Long.MIN_VALUE);
         sentBefore = scope.saved()
                 .get()
                 .map(saved -> saved.sentBefore(lane, stage.sinks(lane.index()).indexOf(partition)))
@@ -163,7 +166,7 @@ final class SinkCheck implements AutoCloseable {
         if (position == null && restores(record)) {
             return;
         }
-        if (position != null && position.stage() != stage.index() && sharesSink(position.stage())) {
+        if (position != null && isAnothers(position)) {
             return;
         }
         int bin = position == null ? -1 : position.bin() - stage.binNumber(lane.index(), 0);
@@ -197,7 +200,10 @@ final class SinkCheck implements AutoCloseable {
     private boolean restores(ConsumerRecord<byte[], byte[]> record) {
         OutputPosition next = OutputPosition.restoredBy(new StockRecord(record));
         int bin = next == null ? -1 : next.bin() - stage.binNumber(lane.index(), 0);
-        if (next == null || bin < 0 || bin >= bins.length || !(bins[bin] instanceof CompactedOutput output)) {
+        if (next != null && isSiblings(next.bin())) {
+return true;
+}
+if (next == null || bin < 0 || bin >= bins.length || !(bins[bin] instanceof CompactedOutput output)) {
             return false;
         }
         Headers headers = Outgoing.jobsOwn(new StockRecord(record).headers());
@@ -205,12 +211,20 @@ final class SinkCheck implements AutoCloseable {
         return true;
     }
 
-    /// All stages write to the rejects. Each one's check reads its own records there.
-    private boolean sharesSink(int other) {
+    /// All stages write to the rejects, and after a resize several lanes may write to any partition. Each one's check
+    /// reads its own records there, and none reads those of a former layout.
+    private boolean isAnothers(OutputPosition position) {
+        if (position.stage() == stage.index()) {
+            
+            return splice.isSilentAt(position.timeMs()) || isSiblings(position.bin());
+        }
         return layout.stages().stream()
-                .anyMatch(each -> each.index() == other
-                        && lane.index() < each.lanes()
-                        && each.sinks(lane.index()).contains(partition));
+                .anyMatch(each -> each.index() == position.stage() && each.sinks(partition.index()).contains(partition));
+    }
+
+    private boolean isSiblings(int binNumber) {
+        int from = binNumber / stage.binsPerLane();
+        return from != lane.index() && from >= 0 && from < stage.lanes() && stage.sinks(from).contains(partition);
     }
 
     static @Nullable OutputPosition positionOf(ConsumerRecord<byte[], byte[]> record) {

@@ -1,5 +1,8 @@
 package dev.tidewater.tools.verify;
 
+import dev.tidewater.core.resize.Resizing;
+import static java.util.Objects.requireNonNull;
+import dev.tidewater.core.model.Layout;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.core.model.Formats;
@@ -101,7 +104,7 @@ public final class VerifyCommand implements Callable<Integer> {
         Restoration start = cluster.job().spec().restoration();
         String url = from != null || start == null ? from : start.url();
         Verdict verdict;
-        try (CheckpointStore files = url == null ? null : CheckpointStore.attach(url)) {
+        try (CheckpointStore files = url == null ? null : cluster.placeOf(url)) {
             Savepoint savepoint = files == null ? null : Savepoint.open(files);
             if (savepoint != null && (start == null || !start.savepoint().equals(savepoint.id()))) {
                 if (!wasTakenBy(cluster.job(), savepoint)) {
@@ -124,7 +127,7 @@ public final class VerifyCommand implements Callable<Integer> {
             return report(cluster, after);
         }
         if (after.stoppedMs() != before.stoppedMs()) {
-            return decline("the job stopped at a final savepoint during the check, so run it again");
+            return decline("the job was resized, or stopped at a final savepoint, during the check, so run it again");
         }
         return after.accepted().size() == before.accepted().size()
                 ? report(cluster, verdict)
@@ -134,7 +137,7 @@ public final class VerifyCommand implements Callable<Integer> {
     private static boolean wasTakenBy(JobRecord job, Savepoint savepoint) {
         return !savepoint.job().wasOffline()
                 && SavedCode.recordOf(savepoint)
-                        .filter(saved -> saved.id().equals(job.id()))
+                        .filter(saved -> saved.id().equals(job.id()) && saved.suffix().equals(job.suffix()))
                         .isPresent();
     }
 
@@ -168,7 +171,7 @@ public final class VerifyCommand implements Callable<Integer> {
                         ? new FileSpool(Path.of(System.getProperty("java.io.tmpdir")))
                         : new KafkaSpool(kafka, cluster.layout(), Values.name(run))) {
             Verifier verifier = new Verifier(
-                            cluster.layout(), cluster.versions()::graph, new KafkaLogs(kafka), spool, shard, patience)
+                            cluster.layout(), cluster.versions()::graph, logsOf(cluster, kafka), spool, shard, patience)
                     .after(past.accepted())
                     .stoppingAt(past.stoppedMs())
                     .startingFrom(() -> Unchecked.get(cluster::openStore));
@@ -177,6 +180,17 @@ public final class VerifyCommand implements Callable<Integer> {
             }
             return follow == null ? verifier.check() : follow(verifier, follow);
         }
+    }
+
+    private static Logs logsOf(Cluster cluster, StockKafka kafka) {
+        Layout layout = cluster.layout();
+        Resizing resizing = layout.spec().resizing();
+        if (resizing == null) {
+            return new KafkaLogs(kafka);
+        }
+        String url = requireNonNull(layout.spec().restoration()).url();
+        Savepoint first = Unchecked.get(() -> Savepoint.open(cluster.placeOf(url)));
+        return new SplicedLogs(new KafkaLogs(kafka), layout, resizing, new SavedStart(first, layout, cluster.versions()::graph));
     }
 
     private static Verdict follow(Verifier verifier, Duration time) throws InterruptedException {

@@ -44,8 +44,8 @@ public final class Resizes {
     /// A pause is lifted when output has waited so long for it.
     private static final long PATIENCE_MS = 1_000;
 
-    /// Checkpoints that are under way have to end within a pause's notice, so that doubles up to so many times.
-    private static final int MOST_DOUBLINGS = 4;
+    /// The rest after a pause in vain doubles up to so many times.
+    private static final int MOST_DOUBLINGS = 5;
 
     private record Locating(Map<Integer, List<Progress>> bridged, Map<LaneId, CompletableFuture<Long>> ends) {}
 
@@ -263,8 +263,9 @@ public final class Resizes {
                 && locating.ends().values().stream().allMatch(end -> end.state() == Future.State.SUCCESS)) {
             change(run.decided(takeoverAt(pause, locating)));
         } else if (missed != null || wallMs - Math.min(firstStopMs, pause.wallMs()) > PATIENCE_MS) {
-            doublings = Math.min(doublings + 1, MOST_DOUBLINGS);
-            restUntilMs = Savepoints.cutTimeMs(wallMs, doublings - 1);
+            if (!pause.isRehearsal()) {
+restUntilMs = Savepoints.cutTimeMs(wallMs, Math.min(doublings++, MOST_DOUBLINGS));
+}
             String late = hasSuccessorReached ? "the present layout" : "the new layout";
             change(run.in(
                     State.FOLLOWING,
@@ -275,7 +276,7 @@ public final class Resizes {
     /// A bridge keeps its stage behind the clock, and every stage is to stop at the same moment.
     private Pause nextPause(ResizeRun run, boolean isRehearsal) {
         long nowMs = context.clock().wallMs();
-        long wallMs = Savepoints.cutTimeMs(nowMs, doublings);
+        long wallMs = Savepoints.cutTimeMs(nowMs, 0);
         Map<Integer, Long> timesMs = new TreeMap<>();
         layout.stages().forEach(stage -> timesMs.put(stage.index(), Math.max(run.savedMs(), wallMs - lagMs(stage))));
         return new Pause(Math.max(run.lastPause() + 1, nowMs), wallMs, timesMs, isRehearsal);

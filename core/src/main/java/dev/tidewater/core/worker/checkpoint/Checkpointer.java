@@ -97,6 +97,7 @@ public final class Checkpointer {
     /// The bins that have not been captured since `refreshedMs`, or since word of damage.
     private final BitSet stale = new BitSet();
 
+private long capturedMs;
     private long refreshedMs;
     /// The bins that have a warm standby.
     private BinSet covered = BinSet.EMPTY;
@@ -327,6 +328,11 @@ public final class Checkpointer {
         return hasNews;
     }
 
+/// The latest time of any input that one of its checkpoints reflects.
+long capturedMs() {
+return capturedMs;
+}
+
     private boolean hasNews(Holding holding) {
         Holding.Copy copy = requireNonNull(holding.copy());
         return stale.get(holding.number)
@@ -372,8 +378,8 @@ public final class Checkpointer {
                 cursor.term(),
                 cursor.distrustsStamps(),
                 null);
-        return new Storing(
-                new LedgerRecord.Published(checkpoint, partsOf(holdings)),
+        capturedMs = Math.max(capturedMs, checkpoint.latestMs());
+return new Storing(new LedgerRecord.Published(checkpoint, partsOf(holdings)),
                 copies,
                 context.state().checkpoint(lane, id, captures),
                 outlet.binsBarrier());

@@ -48,6 +48,7 @@ public final class Saver {
     private @Nullable Storing storing;
     /// Whether its last record has yet to be read back.
     private boolean isRecording;
+private long capturedBeforeOrderMs;
     private long lookedMs = Long.MIN_VALUE / 2;
 
     public Saver(
@@ -79,6 +80,7 @@ public final class Saver {
             return;
         }
         runner.setSaveOrder(order);
+capturedBeforeOrderMs = checkpointer.capturedMs();
         for (Holding holding : loaded()) {
             requireNonNull(holding.copy()).dropSnapshot();
             if (order != null && holding.latestMs() >= order.timeMs() && (order.stops() || !holding.isSending())) {
@@ -128,12 +130,17 @@ public final class Saver {
                 && saving.failure() == null
                 && !saving.unsaved().isEmpty()
                 && nowMs - lookedMs >= LOOK_MS
-                && !checkpointer.isUnderWay()) {
+                && !awaitsCheckpoint(saving.order())) {
             lookedMs = nowMs;
             record = look(saving);
         }
         isRecording = record != null;
         return record;
+    }
+
+    /// A pause stores nothing, and so waits only for one that may show that its time had passed.
+    private boolean awaitsCheckpoint(SaveOrder order) {
+        return checkpointer.isUnderWay() && (!order.pauses() || capturedBeforeOrderMs >= order.timeMs());
     }
 
     private @Nullable LedgerRecord finish(Storing begun) {
@@ -187,7 +194,7 @@ public final class Saver {
     }
 
     private void store(SaveOrder order, LanePlace place, List<Holding> holdings) {
-        CheckpointId id = checkpointer.nextId();
+        CheckpointId id = order.pauses() ? new CheckpointId(context.writer().id(), 0) : checkpointer.nextId();
         List<StateBackend.Snapshot> snapshots = holdings.stream()
                 .map(holding -> requireNonNull(requireNonNull(holding.copy()).snapshot))
                 .toList();
@@ -204,12 +211,6 @@ public final class Saver {
             return Long.MAX_VALUE;
         }
         return runner.cutMs() - (context.layout().stage(lane.stage()).kind() == Stage.Kind.EXCHANGE ? 1 : 0);
-    }
-
-    /// A checkpoint that began just before a pause would make output wait for its upload.
-    public boolean allowsCheckpoints() {
-        SaveOrder order = runner.saveOrder();
-        return isIdle() && (checkpointer.isUnderWay() || order == null || !order.pauses());
     }
 
     public boolean isIdle() {

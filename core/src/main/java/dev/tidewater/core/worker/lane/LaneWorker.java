@@ -179,7 +179,7 @@ public final class LaneWorker implements AutoCloseable {
         runner.trim();
         worked |= rejecter.advance(nowMs);
         controls.record(saver.advance(nowMs));
-        if (saver.allowsCheckpoints()) {
+        if (saver.isIdle()) {
             controls.record(checkpointer.advance(nowMs));
         }
         marker.advance(nowMs);
