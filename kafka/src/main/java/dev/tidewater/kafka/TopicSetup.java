@@ -1,5 +1,6 @@
 package dev.tidewater.kafka;
 
+import java.util.stream.Collectors;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.clients.admin.CreatePartitionsOptions;
 import static dev.tidewater.kafka.AdminCalls.NEWS_TIMEOUT;
@@ -148,31 +149,32 @@ public final class TopicSetup {
 
     /// Adds partitions to those of some existing topics that have too few.
     public void grow(List<Topic> topics) {
-        for (Topic topic : topics) {
-            if (kafka.describe(topic.name()).partitions().size() < topic.partitions()) {
-                try {
-join(admin.createPartitions(Map.of(topic.name(), NewPartitions.increaseTo(topic.partitions()))).all());
-} catch (InvalidPartitionsException _) {
-// Another process has just added them.
-}
-                retrying(TIMEOUT, () -> {
-                    if (kafka.describe(topic.name()).partitions().size() < topic.partitions()) {
-                        throw new TimeoutException("the new partitions of " + topic.name() + " do not show");
-                    }
-                    return kafka.offsets(
-                            Topics.partitions(topic.name(), topic.partitions()).toList(), OffsetSpec.latest());
-                });
+        Map<String, NewPartitions> lacking = lacking(topics);
+        admin.createPartitions(lacking).values().forEach((name, added) -> {
+            int wanted = requireNonNull(lacking.get(name)).totalCount();
+            try {
+                join(added);
+            } catch (InvalidPartitionsException _) {
+                // Another process has just added them.
             }
-        }
+            retrying(TIMEOUT, () -> {
+                if (kafka.describe(name).partitions().size() < wanted) {
+                    throw new TimeoutException("the new partitions of " + name + " do not show");
+                }
+                return kafka.offsets(Topics.partitions(name, wanted).toList(), OffsetSpec.latest());
+            });
+        });
     }
 
     /// Throws what [#grow] would, and changes nothing.
     public void checkGrowth(List<Topic> topics) {
-        Map<String, NewPartitions> more = new TreeMap<>();
-        topics.stream()
+        join(admin.createPartitions(lacking(topics), new CreatePartitionsOptions().validateOnly(true)).all());
+    }
+
+    private Map<String, NewPartitions> lacking(List<Topic> topics) {
+        return topics.stream()
                 .filter(topic -> kafka.describe(topic.name()).partitions().size() < topic.partitions())
-                .forEach(topic -> more.put(topic.name(), NewPartitions.increaseTo(topic.partitions())));
-        join(admin.createPartitions(more, new CreatePartitionsOptions().validateOnly(true)).all());
+                .collect(Collectors.toMap(Topic::name, topic -> NewPartitions.increaseTo(topic.partitions())));
     }
 
     public void delete(List<String> topics) {

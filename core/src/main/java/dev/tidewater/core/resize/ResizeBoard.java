@@ -55,7 +55,7 @@ public final class ResizeBoard {
         report = latest;
     }
 
-    /// The driver says so once the job's record names the successor, and the sources have all of its partitions.
+    /// The driver says so once the former layout has stopped for good.
     public void takeOver(Takeover agreed) {
         takeover = agreed;
     }

@@ -1,5 +1,11 @@
 package dev.tidewater.node.coordinator;
 
+import dev.tidewater.core.resize.Resizing;
+import dev.tidewater.node.job.JobRecord;
+import dev.tidewater.node.job.JobResize;
+import dev.tidewater.node.Waits;
+import static java.util.Objects.requireNonNull;
+import dev.tidewater.kafka.Causes;
 import dev.tidewater.core.coordinator.runtime.Outbox;
 import java.util.List;
 import dev.tidewater.node.Threads;
@@ -41,6 +47,8 @@ import org.slf4j.LoggerFactory;
 final class Coordination implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Coordination.class);
 
+private static final Duration RETRY = Duration.ofSeconds(1);
+
     final Cluster cluster;
     final Topics topics;
     final Threads threads = new Threads();
@@ -66,6 +74,26 @@ final class Coordination implements AutoCloseable {
             loop.run(cluster.kafka(), log -> new Coordinator(name, cluster.layout(), settings, log, outbox, board, logbook, clock, planner::execute));
             restart.now();
         });
+    }
+
+    /// The added lanes wait for their partitions by themselves.
+    void heedTakeover(JobRecord job) {
+        Resizing resizing = job.spec().resizing();
+        if (resizing != null) {
+            cluster.update(job);
+            threads.start("partitions", () -> Waits.until(Waits.FOREVER, RETRY, this::addPartitions));
+            board.resize.takeOver(requireNonNull(resizing.takeover()));
+        }
+    }
+
+    private boolean addPartitions() {
+        try {
+            JobResize.addPartitions(cluster.layout(), topics);
+            return true;
+        } catch (KafkaException e) {
+            LOG.warn("Output waits until the sources have a partition for each lane: {}", Causes.of(e));
+            return false;
+        }
     }
 
     /// Starts the rest, once the layout is the job's, and returns its API.

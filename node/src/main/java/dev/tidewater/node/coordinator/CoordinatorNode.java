@@ -117,17 +117,11 @@ public final class CoordinatorNode {
 
     private synchronized Serving serve(JobRecord job) {
         Coordination layout = running.get(job.suffix());
-        Resizing resizing = job.spec().resizing();
-        if (resizing != null && job.spec().lanes() > resizing.formerLanes()) {
-            addPartitions(first.as(job));
-        }
+        
         if (layout == null) {
             layout = start(job, first.config());
         }
-        if (resizing != null) {
-            layout.cluster.update(job);
-            layout.board.resize.takeOver(requireNonNull(resizing.takeover()));
-        }
+        layout.heedTakeover(job);
         VersionStore versions = layout.cluster.versions().guarded();
         layout.threads.start("resizer", new Resizer(this, layout, versions, scratch));
         try {
@@ -135,15 +129,6 @@ public final class CoordinatorNode {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-    }
-
-    private static void addPartitions(Cluster resized) {
-        Retries.untilKafkaAnswers(resized.kafka(), kafka -> {
-            try (Topics topics = Topics.open(kafka)) {
-                JobResize.addPartitions(resized.layout(), topics);
-            }
-            return resized;
-        });
     }
 
     /// Whether it has read who leads.
