@@ -1,5 +1,7 @@
 package dev.tidewater.tools.verify;
 
+import dev.tidewater.core.bridge.FerryFence;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.log.Slice;
 import java.time.Duration;
 import dev.tidewater.core.model.LaneId;
@@ -105,8 +107,12 @@ final class SplicedLogs implements Logs {
             if (control == null ? isOwn(record.key(), origin, isFormers) : !(isFormers && control instanceof Control.Handoff)) {
                 return with(record, record.key(), record.value(), record.headers());
             }
-            return standIn(record, layout.hasSourceTime(stage) ? new Control.FencingFrontier(SourceTime.signedMs(null, origin)) : new Control.Tick());
-        }
+            return standIn(record, layout.hasSourceTime(stage) ? frontier(SourceTime.signedMs(null, origin)) : new Control.Tick());
+}
+
+private Control frontier(long timeMs) {
+return FerryFence.isDue(layout.spec(), Formats.FIFTH) ? new Control.FencingFrontier(timeMs) : new Control.Frontier(timeMs);
+}
 
         private boolean isOwn(byte @Nullable [] key, @Nullable Origin origin, boolean isFormers) {
             if (origin != null && origin.offset() <= lastCopied(lane, origin.lane().index())) {

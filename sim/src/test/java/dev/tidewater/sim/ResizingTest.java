@@ -1,0 +1,19 @@
+package dev.tidewater.sim;
+
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Tag;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+@Tag("slow")
+class ResizingTest {
+    /// They have one lane that becomes several, a source that declares Java's partitioner, whole records, and a restore
+    /// between two resizes.
+    @ParameterizedTest
+    @ValueSource(longs = {46, 996, 546, 846})
+    void theLayoutsTogetherSendWhatASingleRunWouldAndKeysKeepTheirPartitions(long seed) {
+        assertThat(Restoring.resizesFor(seed)).isTrue();
+        assertThatCode(() -> new Restoring(seed, null).run()).doesNotThrowAnyException();
+    }
+}
