@@ -1,18 +1,18 @@
 package dev.tidewater.cli;
 
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.UsersText;
 import dev.tidewater.core.resize.Pause;
-import org.jspecify.annotations.Nullable;
-import dev.tidewater.node.config.Values;
-import java.util.Objects;
-import dev.tidewater.node.Operator;
-import dev.tidewater.node.ResizeCalls;
-import java.util.stream.Stream;
 import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.core.resize.Sizes;
-import dev.tidewater.core.model.UsersText;
-import dev.tidewater.core.model.BinSet;
-import picocli.CommandLine.Option;
+import dev.tidewater.node.Operator;
+import dev.tidewater.node.ResizeCalls;
+import dev.tidewater.node.config.Values;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "resize",
@@ -27,11 +27,20 @@ final class ResizeCommand extends ClusterAction {
     @Option(names = "--bins", paramLabel = "N", description = "Of each source's stage, in all.")
     private @Nullable String bins;
 
-    @Option(names = "--exchange-lanes", paramLabel = "N", description = "Of each later stage: a multiple of the present number.")
+    @Option(
+            names = "--exchange-lanes",
+            paramLabel = "N",
+            description = "Of each later stage: a multiple of the present number.")
     private @Nullable String exchangeLanes;
 
     @Option(names = "--exchange-bins", paramLabel = "N", description = "Of each later stage, in all.")
     private @Nullable String exchangeBins;
+
+    @Option(
+            names = "--add-partitions",
+            description =
+                    "Says that the sources' producers are stopped, or have one request in flight at most. Otherwise Kafka can lose records when partitions are added.")
+    private boolean mayAddPartitions;
 
     @Option(names = "--wait", description = "Returns once the new layout has the output, and fails if the resize does.")
     private boolean waits;
@@ -47,9 +56,13 @@ final class ResizeCommand extends ClusterAction {
         if (cancels && (hasSize || waits)) {
             throw misuse("--cancel takes neither a size nor --wait");
         }
-        Sizes sizes = new Sizes(size("--lanes", lanes), size("--bins", bins), size("--exchange-lanes", exchangeLanes), size("--exchange-bins", exchangeBins));
+        Sizes sizes = new Sizes(
+                size("--lanes", lanes),
+                size("--bins", bins),
+                size("--exchange-lanes", exchangeLanes),
+                size("--exchange-bins", exchangeBins));
         ResizeCalls calls = operator.resizes();
-        ResizeRun first = cancels ? calls.cancel() : hasSize ? calls.begin(sizes) : calls.last();
+        ResizeRun first = cancels ? calls.cancel() : hasSize ? calls.begin(sizes, mayAddPartitions) : calls.last();
         ResizeRun run = waits ? calls.await(first, this::tell) : first;
         show(run, () -> text(run));
     }
@@ -68,15 +81,18 @@ final class ResizeCommand extends ClusterAction {
     static String text(ResizeRun run) {
         String resize = "The resize to " + run.sizes();
         Pause pause = run.pause();
-        return UsersText.line(switch (run.state()) {
-            case SAVING -> resize + " is taking its savepoint.";
-            case DIVIDING -> resize + " is dividing the state.";
-            case FOLLOWING -> pause != null && !pause.isRehearsal()
-                    ? resize + " is to take over at " + Times.text(pause.wallMs()) + "."
-                    : resize + " is catching up" + (run.reason() == null ? "." : ", since " + run.reason() + ".");
-            case DECIDED -> resize + " is taking over.";
-            case DONE -> "The job has " + run.sizes() + ".";
-            case FAILED -> resize + " has failed: " + run.reason() + ".";
-        });
+        return UsersText.line(
+                switch (run.state()) {
+                    case SAVING -> resize + " is taking its savepoint.";
+                    case DIVIDING -> resize + " is dividing the state.";
+                    case FOLLOWING ->
+                        pause != null && !pause.isRehearsal()
+                                ? resize + " is to take over at " + Times.text(pause.wallMs()) + "."
+                                : resize + " is catching up"
+                                        + (run.reason() == null ? "." : ", since " + run.reason() + ".");
+                    case DECIDED -> resize + " is taking over.";
+                    case DONE -> "The job has " + run.sizes() + ".";
+                    case FAILED -> resize + " has failed: " + run.reason() + ".";
+                });
     }
 }

@@ -1,6 +1,5 @@
 package dev.tidewater.cli;
 
-import java.util.Optional;
 import dev.tidewater.core.coordinator.view.BridgeView;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.coordinator.view.StatusView.WorkerView;
@@ -11,6 +10,7 @@ import dev.tidewater.node.config.Values;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.StringJoiner;
 import picocli.CommandLine.Command;
 
@@ -55,7 +55,7 @@ final class StatusCommand extends ClusterAction {
                                         Instant.ofEpochSecond(points.newestMs() / 1000),
                                         Instant.ofEpochSecond(points.oldestMs() / 1000)));
         SavepointText.lines(status.savepoints()).forEach(lines::add);
-Optional.ofNullable(status.resize()).map(ResizeCommand::text).ifPresent(lines::add);
+        Optional.ofNullable(status.resize()).map(ResizeCommand::text).ifPresent(lines::add);
         if (store != null && store.foundFiles() > 0) {
             lines.add("Store: %d files found corrupt or gone, the last at %s. %d repaired, %d still damaged."
                     .formatted(

@@ -1,8 +1,5 @@
 package dev.tidewater.kafka;
 
-import java.util.stream.Collectors;
-import org.apache.kafka.common.errors.InvalidPartitionsException;
-import org.apache.kafka.clients.admin.CreatePartitionsOptions;
 import static dev.tidewater.kafka.AdminCalls.NEWS_TIMEOUT;
 import static dev.tidewater.kafka.AdminCalls.join;
 import static dev.tidewater.kafka.AdminCalls.retrying;
@@ -24,11 +21,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.CreatePartitionsOptions;
 import org.apache.kafka.clients.admin.ListTopicsOptions;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -41,6 +40,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.ClusterAuthorizationException;
+import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.NotEnoughReplicasException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -168,7 +168,8 @@ public final class TopicSetup {
 
     /// Throws what [#grow] would, and changes nothing.
     public void checkGrowth(List<Topic> topics) {
-        join(admin.createPartitions(lacking(topics), new CreatePartitionsOptions().validateOnly(true)).all());
+        join(admin.createPartitions(lacking(topics), new CreatePartitionsOptions().validateOnly(true))
+                .all());
     }
 
     private Map<String, NewPartitions> lacking(List<Topic> topics) {

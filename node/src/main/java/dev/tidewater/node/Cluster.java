@@ -1,10 +1,7 @@
 package dev.tidewater.node;
 
-import java.util.function.UnaryOperator;
-import dev.tidewater.core.savepoint.SaveOrder;
-import dev.tidewater.node.job.StoredLogbook;
-import dev.tidewater.state.format.StoreFile;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.savepoint.SaveOrder;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.Config;
@@ -18,14 +15,17 @@ import dev.tidewater.node.job.ClaimedStore;
 import dev.tidewater.node.job.JobCode;
 import dev.tidewater.node.job.JobRecord;
 import dev.tidewater.node.job.MigrationGate;
+import dev.tidewater.node.job.StoredLogbook;
 import dev.tidewater.node.job.Trial;
 import dev.tidewater.node.job.VersionStore;
 import dev.tidewater.node.local.Directory;
+import dev.tidewater.state.format.StoreFile;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /// A cluster, as a command or a node sees it. Each part is fetched when it is first asked for, so what needs only
@@ -99,7 +99,8 @@ public final class Cluster {
         Found known = find();
         try (Topics topics = Topics.open(known.kafka)) {
             JobRecord.read(topics, known.job.name())
-                    .filter(newest -> newest.id().equals(known.job.id()) && newest.suffix().equals(known.job.suffix()))
+                    .filter(newest -> newest.id().equals(known.job.id())
+                            && newest.suffix().equals(known.job.suffix()))
                     .ifPresent(newest -> {
                         Layout layout = new Layout(newest.wired(known.layout.graph()), known.job.spec());
                         if (layout.revision() > known.layout.revision()) {
@@ -131,7 +132,8 @@ public final class Cluster {
 
     /// Each layout has checkpoints and a logbook of its own. See [JobRecord#suffix].
     public CheckpointStore storeOf(String suffix) {
-        return store(folder -> StoreFile.isFolderOfLane(folder) || folder.equals(StoredLogbook.FOLDER) ? folder + suffix : folder);
+        return store(folder ->
+                StoreFile.isFolderOfLane(folder) || folder.equals(StoredLogbook.FOLDER) ? folder + suffix : folder);
     }
 
     private CheckpointStore store(UnaryOperator<String> folders) {
@@ -140,7 +142,9 @@ public final class Cluster {
 
     /// Where a savepoint lies. That of a resize is among the store's folders, so that every node reaches it.
     public CheckpointStore placeOf(String url) {
-        return url.startsWith(SaveOrder.RESIZE) ? store(folder -> url.replace(':', '-') + "-" + folder) : CheckpointStore.attach(url);
+        return url.startsWith(SaveOrder.RESIZE)
+                ? store(folder -> url.replace(':', '-') + "-" + folder)
+                : CheckpointStore.attach(url);
     }
 
     /// The job's later versions.

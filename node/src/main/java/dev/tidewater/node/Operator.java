@@ -62,9 +62,9 @@ public final class Operator {
         return new SavepointCalls(client);
     }
 
-public ResizeCalls resizes() {
-return new ResizeCalls(client);
-}
+    public ResizeCalls resizes() {
+        return new ResizeCalls(client);
+    }
 
     public List<MoveView> moves() {
         return List.of(client.call(get("/api/moves"), MoveView[].class));

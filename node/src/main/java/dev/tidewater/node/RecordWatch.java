@@ -1,15 +1,15 @@
 package dev.tidewater.node;
 
 import dev.tidewater.core.log.LogGapException;
-import dev.tidewater.node.job.JobRecord;
-import java.util.List;
-import org.slf4j.Logger;
-import java.util.function.UnaryOperator;
-import java.util.function.Consumer;
-import java.time.Duration;
-import org.slf4j.LoggerFactory;
 import dev.tidewater.kafka.Topics;
+import dev.tidewater.node.job.JobRecord;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.apache.kafka.common.KafkaException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// Tells a node of the amendments to its job's record, by which it learns of a resize.
 public record RecordWatch(Cluster cluster, Consumer<JobRecord> node) {

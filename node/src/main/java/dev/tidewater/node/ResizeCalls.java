@@ -1,23 +1,29 @@
 package dev.tidewater.node;
 
-import dev.tidewater.node.config.UserError;
+import static dev.tidewater.node.http.Request.get;
+import static dev.tidewater.node.http.Request.post;
+
+import dev.tidewater.core.model.UsersText;
 import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.core.resize.Sizes;
-import dev.tidewater.core.model.UsersText;
-import java.util.function.Consumer;
+import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.http.ApiClient;
 import java.time.Duration;
-import static dev.tidewater.node.http.Request.post;
-import static dev.tidewater.node.http.Request.get;
+import java.util.function.Consumer;
 
 /// The API's calls about resizes.
 public record ResizeCalls(ApiClient client) {
     private static final Duration POLL = Duration.ofMillis(200);
 
     /// A size of 0 stays as it is.
-    public ResizeRun begin(Sizes sizes) {
+    public ResizeRun begin(Sizes sizes, boolean mayAddPartitions) {
         return client.call(
-                post("/api/resize").with("lanes", sizes.lanes()).with("bins", sizes.bins()).with("exchangeLanes", sizes.exchangeLanes()).with("exchangeBins", sizes.exchangeBins()),
+                post("/api/resize")
+                        .with("lanes", sizes.lanes())
+                        .with("bins", sizes.bins())
+                        .with("exchangeLanes", sizes.exchangeLanes())
+                        .with("exchangeBins", sizes.exchangeBins())
+                        .with("addPartitions", mayAddPartitions),
                 ResizeRun.class);
     }
 
@@ -39,12 +45,15 @@ public record ResizeCalls(ApiClient client) {
                     case DONE -> {
                         return run;
                     }
-                    case FAILED -> throw new UserError(UsersText.line("The resize has failed: " + run.reason() + ". The job goes on as it was."));
+                    case FAILED ->
+                        throw new UserError(UsersText.line(
+                                "The resize has failed: " + run.reason() + ". The job goes on as it was."));
                     case SAVING, DIVIDING, FOLLOWING, DECIDED -> onProgress.accept(run);
                 }
             }
             Waits.sleep(POLL);
-            run = SavepointCalls.acrossElections(this::last, "The resize goes on when the cluster does; see `tidewater resize`.");
+            run = SavepointCalls.acrossElections(
+                    this::last, "The resize goes on when the cluster does; see `tidewater resize`.");
         }
         throw new UserError("A later resize has been asked for; see `tidewater resize`.");
     }

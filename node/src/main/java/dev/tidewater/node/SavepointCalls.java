@@ -65,19 +65,16 @@ public final class SavepointCalls {
     }
 
     private static <T> T acrossElections(Supplier<T> call) {
-return acrossElections(call, "The savepoint goes on when the cluster does; see `tidewater savepoint list`.");
-}
+        return acrossElections(call, "The savepoint goes on when the cluster does; see `tidewater savepoint list`.");
+    }
 
-static <T> T acrossElections(Supplier<T> call, String advice) {
+    static <T> T acrossElections(Supplier<T> call, String advice) {
         for (int unanswered = 1; ; unanswered++) {
             try {
                 return call.get();
             } catch (Unavailable e) {
                 if (unanswered == MOST_UNANSWERED) {
-                    throw new UserError(
-                            e.getMessage()
-                                    + " " + advice,
-                            e);
+                    throw new UserError(e.getMessage() + " " + advice, e);
                 }
                 Retries.pause();
             }

@@ -1,9 +1,9 @@
 package dev.tidewater.node;
 
-import java.util.List;
-import java.util.function.Consumer;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
 /// The threads that work for one of a job's layouts. A failure of any ends the process, until they are closed.

@@ -262,7 +262,7 @@ public final class Restoring {
                         try {
                             var _ = cancels
                                     ? leader.resizes().cancel()
-                                    : leader.resizes().begin(sizes);
+                                    : leader.resizes().begin(sizes, true);
                         } catch (RefusedException _) {
                             // It is asked again.
                         }

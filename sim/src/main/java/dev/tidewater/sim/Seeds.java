@@ -67,7 +67,8 @@ public final class Seeds {
             playRecords(seed, trace);
         }
         if (Restoring.resizesFor(seed)) {
-var _ = (seed % 7 == 0 ? new Restoring(Scenario.drawForRecords(seed), trace) : new Restoring(seed, trace)).run();
+            var _ = (seed % 7 == 0 ? new Restoring(Scenario.drawForRecords(seed), trace) : new Restoring(seed, trace))
+                    .run();
         }
         if (Restoring.isFor(seed)) {
             var _ = new Restoring(seed, trace).run();

@@ -40,9 +40,9 @@ final class LaneClock {
 
     /// Comes before the first record too.
     void setTo(long atMs, long largestMs) {
-timeMs = atMs;
-stampMs = Math.max(atMs, largestMs);
-waits = mustWait();
+        timeMs = atMs;
+        stampMs = Math.max(atMs, largestMs);
+        waits = mustWait();
     }
 
     /// Has it wait from the next record on, for so many events at most.

@@ -1,11 +1,10 @@
 package dev.tidewater.testkit;
 
-import org.jspecify.annotations.Nullable;
-import dev.tidewater.api.Partitioning;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tidewater.api.Codec;
+import dev.tidewater.api.Partitioning;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.graph.Rules;
@@ -20,6 +19,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /// The reference run of one source lane. Lanes share nothing, so each may have a thread or a machine of its own.
 public final class SourceLane {
@@ -50,8 +50,8 @@ public final class SourceLane {
     private final Queue<Waiting> waiting = new PriorityQueue<>(
             Comparator.comparingLong(Waiting::timeMs).thenComparing(Waiting::cause, Arrays::compareUnsigned));
 
-/// The one whose partition has its records.
-private Lane read;
+    /// The one whose partition has its records.
+    private Lane read;
 
     private boolean awaitsStrays;
     private long lateMs;
@@ -76,7 +76,7 @@ private Lane read;
             throw new IllegalArgumentException(lane + " is not a source lane");
         }
         this.lane = lane;
-this.read = lane;
+        this.read = lane;
         this.lanes = lanes;
         this.partitioner = partitioner;
         this.run = new StageRun(topology, lane, onOutput, onExchange);
@@ -233,29 +233,29 @@ this.read = lane;
 
     /// Gives it the time that a restored job's lane has before its first record. It comes after [#awaitStrays].
     ///
-/// @param stampMs the largest timestamp that it has had, if that is later
-public void setTime(long timeMs, long stampMs) {
-clock.setTo(timeMs, stampMs);
-}
+    /// @param stampMs the largest timestamp that it has had, if that is later
+    public void setTime(long timeMs, long stampMs) {
+        clock.setTo(timeMs, stampMs);
+    }
 
-/// Has it take its further records from a partition, as a lane of a resized job does.
-///
-/// @param partitioning holds from now on in place of what the job declares, unless it is null
-public void goOnIn(int partition, @Nullable Partitioning partitioning) {
-read = new Lane(lane.stage(), partition);
-lastOffset = -1;
-if (partitioning != null && awaitsStrays) {
-clock.declare(partitioning, Long.MIN_VALUE);
-}
-}
+    /// Has it take its further records from a partition, as a lane of a resized job does.
+    ///
+    /// @param partitioning holds from now on in place of what the job declares, unless it is null
+    public void goOnIn(int partition, @Nullable Partitioning partitioning) {
+        read = new Lane(lane.stage(), partition);
+        lastOffset = -1;
+        if (partitioning != null && awaitsStrays) {
+            clock.declare(partitioning, Long.MIN_VALUE);
+        }
+    }
 
     /// Takes a record of a bridged topic's partition, to wait for its timestamp.
     public void keepBridged(int partition, Input original) {
-keep(lanes + partition, original);
-}
+        keep(lanes + partition, original);
+    }
 
-/// The same for a record of one of the source's own partitions.
-public void keep(int partition, Input original) {
+    /// The same for a record of one of the source's own partitions.
+    public void keep(int partition, Input original) {
         waiting.add(new Waiting(
                 original.timestampMs(),
                 Causes.ofEvent(new Lane(lane.stage(), partition), original.offset()),

@@ -192,9 +192,9 @@ public final class Needs {
         return Logbook.setBacksMs(context.ledger().state().acceptances());
     }
 
-public boolean hasRestorePoint() {
-return context.points().newestPoint().isPresent();
-}
+    public boolean hasRestorePoint() {
+        return context.points().newestPoint().isPresent();
+    }
 
     public StoreHealth store() {
         return context.store();

@@ -121,7 +121,8 @@ final class StatusViews {
                 store,
                 problems,
                 notice.suggestions(),
-                savepoints, state.resize());
+                savepoints,
+                state.resize());
     }
 
     private String withOwners(ExchangeBoard.Wait wait) {

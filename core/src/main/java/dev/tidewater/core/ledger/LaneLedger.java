@@ -502,13 +502,13 @@ public final class LaneLedger {
 
     private Verdict onSaved(LedgerRecord.Saved saved) {
         boolean hasFiles = saved.checkpoint().sequence() > 0;
-if (hasFiles && !settle(saved.checkpoint())) {
+        if (hasFiles && !settle(saved.checkpoint())) {
             return Verdict.IGNORED;
         }
         BinSet valid = BinSet.of(saved.parts().stream()
                 .flatMapToInt(part -> part.bins().stream()
-                        .filter(bin ->
-                                decides(part.generation(), bin) && (!hasFiles || status(bin).keeps(part.base())))));
+                        .filter(bin -> decides(part.generation(), bin)
+                                && (!hasFiles || status(bin).keeps(part.base())))));
         return changeSaving(saved.order(), now -> now.saved(saved.checkpoint(), valid, saved.place()));
     }
 

@@ -218,8 +218,8 @@ public sealed interface LedgerRecord {
     }
 
     /// A checkpoint holds the bins of its parts as they were at an order's time, and all their output before that time
-    /// is acknowledged. It counts like a [Published], but does not become current. For a pause there is no checkpoint,
-/// and the sequence number is 0.
+    /// is acknowledged. It counts like a [Published], but does not become current.
+    /// For a pause there is no checkpoint, and the sequence number is 0.
     record Saved(long order, CheckpointId checkpoint, LanePlace place, List<Part> parts)
             implements LedgerRecord, Versioned {
         @Override

@@ -96,12 +96,15 @@ public sealed interface Control {
 
     /// Appends it with a [RollbackHeader].
     default void appendTo(Appender appender, Signer signer, LaneId lane, int rollback) {
-appender.append(new Slice(), signedFor(signer, lane), RollbackHeader.with(rollback, new Header(HEADER, Slice.of(new byte[0]))));
-}
+        appender.append(
+                new Slice(),
+                signedFor(signer, lane),
+                RollbackHeader.with(rollback, new Header(HEADER, Slice.of(new byte[0]))));
+    }
 
-/// Its record's value.
-default Slice signedFor(Signer signer, LaneId lane) {
-ByteWriter out = new ByteWriter();
+    /// Its record's value.
+    default Slice signedFor(Signer signer, LaneId lane) {
+        ByteWriter out = new ByteWriter();
         switch (this) {
             case Tick _ -> {}
             case Await _, Proceed _ -> {

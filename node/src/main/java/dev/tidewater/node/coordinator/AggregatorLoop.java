@@ -1,12 +1,12 @@
 package dev.tidewater.node.coordinator;
 
-import dev.tidewater.node.Waits;
 import dev.tidewater.core.coordinator.frontier.Aggregator;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.message.WorkerMessage.Frontiers;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.KafkaLog;
 import dev.tidewater.node.Retries;
+import dev.tidewater.node.Waits;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +25,7 @@ final class AggregatorLoop {
                 inbox.waitOn(log);
                 while (log.failure() == null) {
                     Waits.heedInterrupt();
-boolean worked = inbox.take(aggregator::onReport);
+                    boolean worked = inbox.take(aggregator::onReport);
                     worked |= aggregator.doWork();
                     log.poll(worked ? 0 : aggregator.idleNs());
                 }

@@ -1,7 +1,7 @@
 package dev.tidewater.node.coordinator;
 
-import dev.tidewater.core.savepoint.SaveOrder;
 import dev.tidewater.core.coordinator.savepoints.Chore;
+import dev.tidewater.core.savepoint.SaveOrder;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Retries;
@@ -74,8 +74,9 @@ final class Archivist implements Runnable {
     private @Nullable String failureOf(Chore chore) {
         String url = chore.run().url();
         // A folder that has been deleted already is made again, so that it does not seem to be away.
-        try (CheckpointStore place =
-                chore instanceof Chore.Seal || url.startsWith(SaveOrder.RESIZE) ? cluster.placeOf(url) : CheckpointStore.open(url)) {
+        try (CheckpointStore place = chore instanceof Chore.Seal || url.startsWith(SaveOrder.RESIZE)
+                ? cluster.placeOf(url)
+                : CheckpointStore.open(url)) {
             SavepointWriter writer = new SavepointWriter(place, cluster.job().id());
             switch (chore) {
                 case Chore.Claim _ -> writer.claim();

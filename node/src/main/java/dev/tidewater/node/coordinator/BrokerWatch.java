@@ -1,6 +1,5 @@
 package dev.tidewater.node.coordinator;
 
-import dev.tidewater.node.Threads;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.kafka.LeaderMover;
 import dev.tidewater.kafka.Reassigner;
@@ -12,6 +11,7 @@ import dev.tidewater.kafka.replicas.SlowBrokers;
 import dev.tidewater.kafka.replicas.Verdict;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Retries;
+import dev.tidewater.node.Threads;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.http.Standing;
 import java.io.IOException;
@@ -66,7 +66,7 @@ final class BrokerWatch {
                 Retries.untilKafkaAnswers(cluster.kafka(), config -> new ReplicaProbe(config, topics))) {
             while (true) {
                 Waits.heedInterrupt();
-map = probe.map(verdict.slow());
+                map = probe.map(verdict.slow());
                 Verdict next = slowBrokers.onRound(map, probe.round(map, SlowBrokers.ROUND));
                 if (!next.slow().equals(verdict.slow())) {
                     LOG.warn("The slow brokers are now {}", next.slow());

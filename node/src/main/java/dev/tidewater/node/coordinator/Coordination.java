@@ -1,42 +1,32 @@
 package dev.tidewater.node.coordinator;
 
-import dev.tidewater.core.resize.Resizing;
-import dev.tidewater.node.job.JobRecord;
-import dev.tidewater.node.job.JobResize;
-import dev.tidewater.node.Waits;
 import static java.util.Objects.requireNonNull;
-import dev.tidewater.kafka.Causes;
-import dev.tidewater.core.coordinator.runtime.Outbox;
-import java.util.List;
-import dev.tidewater.node.Threads;
-import dev.tidewater.node.Retries;
-import dev.tidewater.node.http.Route;
+
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.frontier.Aggregator;
 import dev.tidewater.core.coordinator.frontier.ExchangeBoard;
-import dev.tidewater.core.coordinator.retention.PointCatalog;
 import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
+import dev.tidewater.core.coordinator.runtime.Outbox;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.Formats;
-import dev.tidewater.core.plan.PaceLimits;
+import dev.tidewater.core.resize.Resizing;
+import dev.tidewater.kafka.Causes;
 import dev.tidewater.kafka.SourceLimits;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Restart;
-import dev.tidewater.node.config.Config;
-import dev.tidewater.node.config.Setting;
-import dev.tidewater.node.config.Tls;
-import dev.tidewater.node.config.Token;
-import dev.tidewater.node.http.ApiHandler;
-import dev.tidewater.node.http.ApiServer;
+import dev.tidewater.node.Retries;
+import dev.tidewater.node.Threads;
+import dev.tidewater.node.Waits;
+import dev.tidewater.node.http.Route;
+import dev.tidewater.node.job.JobRecord;
+import dev.tidewater.node.job.JobResize;
 import dev.tidewater.node.job.StoredLogbook;
 import dev.tidewater.node.job.VersionStore;
-import dev.tidewater.node.link.LinkServer;
 import dev.tidewater.state.io.SystemClock;
-import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.apache.kafka.common.KafkaException;
@@ -47,7 +37,7 @@ import org.slf4j.LoggerFactory;
 final class Coordination implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Coordination.class);
 
-private static final Duration RETRY = Duration.ofSeconds(1);
+    private static final Duration RETRY = Duration.ofSeconds(1);
 
     final Cluster cluster;
     final Topics topics;
@@ -59,19 +49,26 @@ private static final Duration RETRY = Duration.ofSeconds(1);
     private final Restart restart;
 
     /// Starts what a layout needs even while it is silent.
-    Coordination(String name, Cluster cluster, CoordinatorSettings settings, Outbox outbox, Restart restart) throws IOException {
+    Coordination(String name, Cluster cluster, CoordinatorSettings settings, Outbox outbox, Restart restart)
+            throws IOException {
         this.cluster = cluster;
         this.restart = restart;
         this.topics = threads.own(Retries.untilKafkaAnswers(cluster.kafka(), Topics::open));
         StoredLogbook logbook = new StoredLogbook(cluster.openStore());
         // The board keeps the workers' time by the monotonic clock, so all that read it need the same one.
         SystemClock clock = new SystemClock();
-        Executor planner = threads.own(Executors.newSingleThreadExecutor(Thread.ofPlatform().name("planner").daemon().factory()));
-        threads.start("aggregator", () -> aggregation.run(cluster.kafka(), log -> new Aggregator(cluster.layout(), board, log, clock)));
+        Executor planner = threads.own(Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name("planner").daemon().factory()));
+        threads.start(
+                "aggregator",
+                () -> aggregation.run(cluster.kafka(), log -> new Aggregator(cluster.layout(), board, log, clock)));
         SequencerLoop.start(threads, cluster, board.tables, settings.summaryInterval());
         new Janitor(cluster, loop, topics).start(threads);
         threads.start("coordinator", () -> {
-            loop.run(cluster.kafka(), log -> new Coordinator(name, cluster.layout(), settings, log, outbox, board, logbook, clock, planner::execute));
+            loop.run(
+                    cluster.kafka(),
+                    log -> new Coordinator(
+                            name, cluster.layout(), settings, log, outbox, board, logbook, clock, planner::execute));
             restart.now();
         });
     }

@@ -1,6 +1,5 @@
 package dev.tidewater.node.coordinator;
 
-import dev.tidewater.node.Waits;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.log.Log;
@@ -8,6 +7,7 @@ import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.KafkaLog;
 import dev.tidewater.node.Retries;
+import dev.tidewater.node.Waits;
 import dev.tidewater.node.http.Standing;
 import dev.tidewater.node.http.Unavailable;
 import java.time.Duration;
@@ -55,7 +55,7 @@ final class CoordinatorLoop {
 
     private void drive(KafkaLog opened, Coordinator coordinator) {
         while (coordinator.failure() == null) {
-Waits.heedInterrupt();
+            Waits.heedInterrupt();
             boolean worked = inbox.take(coordinator::onMessage);
             Consumer<Coordinator> call = calls.poll();
             if (call != null) {

@@ -1,28 +1,12 @@
 package dev.tidewater.node.coordinator;
 
-import dev.tidewater.node.RecordWatch;
-import dev.tidewater.core.resize.Sizes;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.io.UncheckedIOException;
-import dev.tidewater.node.job.JobResize;
-import java.util.List;
-import java.nio.file.Path;
-import dev.tidewater.core.resize.Resizing;
-import dev.tidewater.node.job.JobRecord;
-import dev.tidewater.node.Retries;
-import static java.util.Objects.requireNonNull;
-import dev.tidewater.core.coordinator.Coordinator;
-import dev.tidewater.core.coordinator.frontier.Aggregator;
-import dev.tidewater.core.coordinator.frontier.ExchangeBoard;
 import dev.tidewater.core.coordinator.retention.PointCatalog;
 import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.plan.PaceLimits;
-import dev.tidewater.kafka.SourceLimits;
-import dev.tidewater.kafka.Topics;
+import dev.tidewater.core.resize.Sizes;
 import dev.tidewater.node.Cluster;
+import dev.tidewater.node.RecordWatch;
 import dev.tidewater.node.Restart;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;
@@ -30,17 +14,18 @@ import dev.tidewater.node.config.Tls;
 import dev.tidewater.node.config.Token;
 import dev.tidewater.node.http.ApiHandler;
 import dev.tidewater.node.http.ApiServer;
-import dev.tidewater.node.job.StoredLogbook;
+import dev.tidewater.node.job.JobRecord;
 import dev.tidewater.node.job.VersionStore;
 import dev.tidewater.node.link.LinkServer;
-import dev.tidewater.state.io.SystemClock;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import org.apache.kafka.common.KafkaException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,7 +54,8 @@ public final class CoordinatorNode {
         this.restart = restart;
         Config config = cluster.config();
         InetSocketAddress address = new InetSocketAddress(config.get(Setting.LISTEN), config.get(Setting.LINK_PORT));
-        link = new LinkServer(address, Tls.server(config), Token.of(config), cluster.job().id(), this::deliver);
+        link = new LinkServer(
+                address, Tls.server(config), Token.of(config), cluster.job().id(), this::deliver);
         serving = serve(cluster.job());
         ApiServer.start(config, exchange -> serving.api().handle(exchange));
         new RecordWatch(cluster, this::heed).start();
@@ -84,7 +70,8 @@ public final class CoordinatorNode {
 
     private Coordination start(JobRecord job, Config config) {
         try {
-            Coordination started = new Coordination(name, first.as(job), settings(config, job.store(config)), link::send, restart);
+            Coordination started =
+                    new Coordination(name, first.as(job), settings(config, job.store(config)), link::send, restart);
             running.put(job.suffix(), started);
             return started;
         } catch (IOException e) {
@@ -95,7 +82,12 @@ public final class CoordinatorNode {
     /// Runs a successor, which places its bins once so many workers have started it too.
     synchronized Coordination follow(JobRecord successor, long workers) {
         Coordination known = running.get(successor.suffix());
-        return known != null ? known : start(successor, first.config().with(Map.of(Setting.EXPECTED_WORKERS.name(), Long.toString(Math.max(1, workers)))));
+        return known != null
+                ? known
+                : start(
+                        successor,
+                        first.config()
+                                .with(Map.of(Setting.EXPECTED_WORKERS.name(), Long.toString(Math.max(1, workers)))));
     }
 
     /// Stops a successor, unless it has become the job.
@@ -117,7 +109,7 @@ public final class CoordinatorNode {
 
     private synchronized Serving serve(JobRecord job) {
         Coordination layout = running.get(job.suffix());
-        
+
         if (layout == null) {
             layout = start(job, first.config());
         }
@@ -125,7 +117,14 @@ public final class CoordinatorNode {
         VersionStore versions = layout.cluster.versions().guarded();
         layout.threads.start("resizer", new Resizer(this, layout, versions, scratch));
         try {
-            return new Serving(layout, new ApiHandler(name, first.config(), Token.of(first.config()), layout.loop::standing, layout.serve(versions)));
+            return new Serving(
+                    layout,
+                    new ApiHandler(
+                            name,
+                            first.config(),
+                            Token.of(first.config()),
+                            layout.loop::standing,
+                            layout.serve(versions)));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,6 +1,5 @@
 package dev.tidewater.node.coordinator;
 
-import dev.tidewater.core.resize.Sizes;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
@@ -23,6 +22,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.plan.Daily;
+import dev.tidewater.core.resize.Sizes;
 import dev.tidewater.kafka.TopicTrimmer;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
@@ -111,17 +111,22 @@ final class Endpoints {
                 post("/api/retry", this::retry, "ids", "limitMs"),
                 post("/api/time/set-back", _ -> setTimeBack()),
                 get("/api/resize", _ -> loop.view(leader -> leader.resizes().view())),
-post("/api/resize", this::resize, "lanes", "bins", "exchangeLanes", "exchangeBins"),
-post("/api/resize/cancel", _ -> loop.command(leader -> leader.resizes().cancel())),
-post("/api/autopilot", this::autopilot, "on"));
+                post("/api/resize", this::resize, "lanes", "bins", "exchangeLanes", "exchangeBins", "addPartitions"),
+                post(
+                        "/api/resize/cancel",
+                        _ -> loop.command(leader -> leader.resizes().cancel())),
+                post("/api/autopilot", this::autopilot, "on"));
         return Stream.concat(own.stream(), new SavepointEndpoints(loop).routes())
                 .toList();
     }
 
     private Object resize(Request request) {
-        Function<String, Integer> size = name -> request.find(name, Values.between(0, BinSet.MAX_BINS)).orElse(0);
-        Sizes sizes = new Sizes(size.apply("lanes"), size.apply("bins"), size.apply("exchangeLanes"), size.apply("exchangeBins"));
-        return loop.command(leader -> leader.resizes().begin(sizes));
+        Function<String, Integer> size =
+                name -> request.find(name, Values.between(0, BinSet.MAX_BINS)).orElse(0);
+        Sizes sizes = new Sizes(
+                size.apply("lanes"), size.apply("bins"), size.apply("exchangeLanes"), size.apply("exchangeBins"));
+        boolean mayAdd = flag(request, "addPartitions");
+        return loop.command(leader -> leader.resizes().begin(sizes, mayAdd));
     }
 
     private Reply readiness() {

@@ -1,6 +1,5 @@
 package dev.tidewater.node.coordinator;
 
-import dev.tidewater.node.Threads;
 import dev.tidewater.core.coordinator.retention.RecoveryNeeds;
 import dev.tidewater.core.coordinator.retention.Swept;
 import dev.tidewater.core.model.Clock;
@@ -9,7 +8,7 @@ import dev.tidewater.core.state.DamagedFile;
 import dev.tidewater.core.state.StoreFindings;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
-import dev.tidewater.node.Retries;
+import dev.tidewater.node.Threads;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.job.StoredAmendments;
@@ -48,18 +47,18 @@ final class Janitor {
         this.loop = loop;
         CheckpointStore store = cluster.openStore();
         this.sweeper = new Sweeper(store, cluster.layout().lanes().size(), clock, new SecureRandom().nextLong());
-        
+
         this.trimming = new Trimming(cluster, loop, topics, store);
         this.topicWatch = new TopicWatch(cluster, loop, topics, new StoredAmendments(store));
     }
 
     void start(Threads threads) {
-threads.start("janitor", this::run);
-threads.start("janitor-urgent", this::sweepUrgent);
-threads.start("topic-watch", topicWatch);
-}
+        threads.start("janitor", this::run);
+        threads.start("janitor-urgent", this::sweepUrgent);
+        threads.start("topic-watch", topicWatch);
+    }
 
-private void run() {
+    private void run() {
         long intervalMs = cluster.config().get(Setting.CLEANUP_INTERVAL).toMillis();
         while (true) {
             Waits.sleep(Duration.ofMillis(Math.min(intervalMs, URGENT_MS)));

@@ -45,7 +45,8 @@ final class ReadOnlyStatus {
                         savepoints.schedule(),
                         savepoints.stoppedMs(),
                         savepoints.binsToCut(),
-                        savepoints.binsToCopy()), null);
+                        savepoints.binsToCopy()),
+                null);
     }
 
     private static StuckView of(StuckView whole) {

@@ -1,36 +1,37 @@
 package dev.tidewater.node.coordinator;
 
-import dev.tidewater.core.resize.Takeover;
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.core.coordinator.Coordinator;
-import java.util.HashSet;
-import java.util.Set;
-import dev.tidewater.core.resize.Sizes;
-import dev.tidewater.node.Waits;
+import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.view.StatusView;
-import dev.tidewater.node.job.VersionStore;
-import dev.tidewater.node.http.Standing;
-import org.slf4j.Logger;
-import dev.tidewater.kafka.Causes;
-import java.time.Instant;
+import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.resize.ResizeRun;
+import dev.tidewater.core.resize.Resizing;
+import dev.tidewater.core.resize.Sizes;
+import dev.tidewater.core.resize.Takeover;
+import dev.tidewater.kafka.Causes;
+import dev.tidewater.node.Waits;
+import dev.tidewater.node.config.Setting;
+import dev.tidewater.node.config.UserError;
+import dev.tidewater.node.http.Standing;
+import dev.tidewater.node.job.JobRecord;
+import dev.tidewater.node.job.JobResize;
+import dev.tidewater.node.job.VersionStore;
+import dev.tidewater.state.restore.Division;
+import dev.tidewater.state.savepoint.SavepointException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Duration;
-import dev.tidewater.node.job.JobResize;
-import dev.tidewater.core.coordinator.cluster.RefusedException;
-import dev.tidewater.node.config.Setting;
 import java.nio.file.Path;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import dev.tidewater.node.config.UserError;
-import dev.tidewater.core.model.JobSpec;
-import dev.tidewater.core.resize.Resizing;
-import dev.tidewater.node.job.JobRecord;
-import dev.tidewater.state.savepoint.SavepointException;
-import dev.tidewater.state.restore.Division;
-import static java.util.Objects.requireNonNull;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// Carries out what the cluster's ledger says of a resize, while its coordinator leads.
 final class Resizer implements Runnable {
@@ -70,7 +71,8 @@ final class Resizer implements Runnable {
                 if (own.loop.standing() == Standing.STANDS_BY) {
                     dropSuccessor();
                 } else {
-                    Optional<ResizeRun> run = own.loop.view(leader -> leader.resizes().recorded());
+                    Optional<ResizeRun> run =
+                            own.loop.view(leader -> leader.resizes().recorded());
                     run.ifPresent(this::act);
                     if (successor == null) {
                         tidy(run);
@@ -105,7 +107,7 @@ final class Resizer implements Runnable {
                     steps.successorIn(run).ifPresent(this::follow);
                 }
             }
-case DECIDED -> takeOver(run, requireNonNull(run.takeover()));
+            case DECIDED -> takeOver(run, requireNonNull(run.takeover()));
             case SAVING, DONE, FAILED -> dropSuccessor();
         }
     }
@@ -114,7 +116,9 @@ case DECIDED -> takeOver(run, requireNonNull(run.takeover()));
     private void takeOver(ResizeRun run, Takeover takeover) {
         Optional<Coordination> running = Optional.ofNullable(successor);
         running.ifPresent(next -> next.board.resize.takeOver(takeover));
-        running.map(next -> next.cluster.job()).or(() -> steps.successorIn(run)).ifPresent(next -> node.heed(steps.takeOver(next, takeover)));
+        running.map(next -> next.cluster.job())
+                .or(() -> steps.successorIn(run))
+                .ifPresent(next -> node.heed(steps.takeOver(next, takeover)));
     }
 
     /// Returns why it has failed, or null. The leader keeps half of its heap and cores for leading.
@@ -122,7 +126,11 @@ case DECIDED -> takeOver(run, requireNonNull(run.takeover()));
         Division.Means all = Division.Means.ofProcess(scratch);
         try {
             LOG.info("Dividing the state among {}", run.sizes());
-            steps.divide(run, versions, new Division.Means(scratch, Math.ceilDiv(all.threads(), 2), all.bufferBytes(), all.sizes(), all.random()));
+            steps.divide(
+                    run,
+                    versions,
+                    new Division.Means(
+                            scratch, Math.ceilDiv(all.threads(), 2), all.bufferBytes(), all.sizes(), all.random()));
             return null;
         } catch (KafkaException e) {
             if (Causes.mayPass(e)) {
@@ -137,7 +145,9 @@ case DECIDED -> takeOver(run, requireNonNull(run.takeover()));
     }
 
     private void follow(JobRecord next) {
-        long workers = own.loop.view(Coordinator::status).workers().stream().filter(StatusView.WorkerView::alive).count();
+        long workers = own.loop.view(Coordinator::status).workers().stream()
+                .filter(StatusView.WorkerView::alive)
+                .count();
         successor = node.follow(next, workers);
         own.board.resize.setSuccessor(successor.board.resize);
     }
@@ -155,12 +165,18 @@ case DECIDED -> takeOver(run, requireNonNull(run.takeover()));
     private void tidy(Optional<ResizeRun> last) {
         JobSpec spec = own.cluster.job().spec();
         Resizing resizing = spec.resizing();
-        int end = last.map(run -> run.incarnation() + (run.state() == ResizeRun.State.FAILED ? 1 : 0)).orElse(spec.incarnation() + 1);
-        Instant expiry = Instant.ofEpochMilli(spec.startMs()).plus(own.cluster.config().get(Setting.INPUT_RETENTION));
-        for (int each = resizing == null ? spec.incarnation() + 1 : resizing.firstIncarnation(); each < end && Instant.now().isAfter(nextTidying); each++) {
+        int end = last.map(run -> run.incarnation() + (run.state() == ResizeRun.State.FAILED ? 1 : 0))
+                .orElse(spec.incarnation() + 1);
+        Instant expiry =
+                Instant.ofEpochMilli(spec.startMs()).plus(own.cluster.config().get(Setting.INPUT_RETENTION));
+        for (int each = resizing == null ? spec.incarnation() + 1 : resizing.firstIncarnation();
+                each < end && Instant.now().isAfter(nextTidying);
+                each++) {
             try {
-                if (tidied.contains(each) || (each == spec.incarnation() && Instant.now().isBefore(expiry))
-                        || (each <= spec.incarnation() && !own.loop.view(leader -> leader.needs().hasRestorePoint()))) {
+                if (tidied.contains(each)
+                        || (each == spec.incarnation() && Instant.now().isBefore(expiry))
+                        || (each <= spec.incarnation()
+                                && !own.loop.view(leader -> leader.needs().hasRestorePoint()))) {
                     continue;
                 }
                 if (each == spec.incarnation()) {

@@ -1,12 +1,12 @@
 package dev.tidewater.node.coordinator;
 
-import dev.tidewater.node.Threads;
-import dev.tidewater.node.Waits;
 import dev.tidewater.core.table.Sequencer;
 import dev.tidewater.core.table.TableBoard;
 import dev.tidewater.kafka.KafkaLog;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Retries;
+import dev.tidewater.node.Threads;
+import dev.tidewater.node.Waits;
 import dev.tidewater.state.io.SystemClock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +30,7 @@ final class SequencerLoop {
                 Sequencer sequencer = new Sequencer(cluster.layout(), board, log, new SystemClock(), summaryInterval);
                 while (sequencer.failure() == null) {
                     Waits.heedInterrupt();
-log.poll(sequencer.doWork() ? 0 : sequencer.idleNs());
+                    log.poll(sequencer.doWork() ? 0 : sequencer.idleNs());
                 }
                 LOG.warn("Starting afresh: {}", sequencer.failure());
             }

@@ -1,27 +1,27 @@
 package dev.tidewater.node.job;
 
-import java.util.function.UnaryOperator;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /// A job's store, which counts as away until it is known to be no other job's. That is checked at its first use, since
 /// a node must be able to start without it.
 public final class ClaimedStore implements CheckpointStore {
     private final CheckpointStore store;
     private final String job;
-private final UnaryOperator<String> folders;
+    private final UnaryOperator<String> folders;
     private volatile boolean isClaimed;
 
     /// @param job its id
     public ClaimedStore(CheckpointStore store, String job) {
-this(store, job, UnaryOperator.identity());
-}
+        this(store, job, UnaryOperator.identity());
+    }
 
-/// @param folders gives the name that each has in the store
-public ClaimedStore(CheckpointStore store, String job, UnaryOperator<String> folders) {
-this.folders = folders;
+    /// @param folders gives the name that each has in the store
+    public ClaimedStore(CheckpointStore store, String job, UnaryOperator<String> folders) {
+        this.folders = folders;
         this.store = store;
         this.job = job;
     }

@@ -81,7 +81,7 @@ public final class JobCreation {
         progress.accept("Checking the topics and the fence");
         KafkaConfig kafka = job.bind(config.kafka(), layout);
         try (Topics topics = Topics.open(kafka)) {
-JobResize.addPartitions(layout, topics);
+            JobResize.addPartitions(layout, topics);
             new TopicSetup(topics).check(layout, job.durability());
             SourceLimits.raise(topics, layout);
             if (hasRun(topics, layout)) {
@@ -131,7 +131,8 @@ JobResize.addPartitions(layout, topics);
                 null,
                 Map.of(),
                 null,
-                null, null);
+                null,
+                null);
     }
 
     static void awaitBrokers(Config config, Topics topics, Consumer<String> progress) {

@@ -53,7 +53,10 @@ public final class JobExtension {
             Map<String, TopicIdentity> identities = setup.check(whole, job.durability());
             JobRecord amended = job.amend(
                     topics,
-                    newest -> newest.id().equals(job.id()) && Objects.equals(newest.wiring(), job.wiring()) && newest.successor() == null && newest.suffix().equals(job.suffix())
+                    newest -> newest.id().equals(job.id())
+                                    && Objects.equals(newest.wiring(), job.wiring())
+                                    && newest.successor() == null
+                                    && newest.suffix().equals(job.suffix())
                             ? newest.rewired(wiring, identities)
                             : newest);
             if (!wiring.equals(amended.wiring())) {

@@ -53,7 +53,8 @@ public record JobRecord(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Conversion conversion,
         Map<String, Long> sinkRetentionsMs,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zoneRules,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Wiring wiring, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Incarnation successor) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Wiring wiring,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Incarnation successor) {
     static final int VERSION = Formats.NEWEST;
 
     private record Versioned(int version) {}
@@ -95,7 +96,8 @@ public record JobRecord(
                 converted,
                 sinkRetentionsMs,
                 zoneRules,
-                wiring, successor);
+                wiring,
+                successor);
     }
 
     public JobRecord withSinkRetention(String sink, Duration retention) {
@@ -115,7 +117,8 @@ public record JobRecord(
                 conversion,
                 all,
                 zoneRules,
-                wiring, successor);
+                wiring,
+                successor);
     }
 
     JobRecord withZoneRules(String rules) {
@@ -133,7 +136,8 @@ public record JobRecord(
                 conversion,
                 sinkRetentionsMs,
                 rules,
-                wiring, successor);
+                wiring,
+                successor);
     }
 
     JobRecord rewired(Wiring extended, Map<String, TopicIdentity> all) {
@@ -151,11 +155,27 @@ public record JobRecord(
                 conversion,
                 sinkRetentionsMs,
                 zoneRules,
-                extended, successor);
+                extended,
+                successor);
     }
 
     JobRecord with(Incarnation own, @Nullable Incarnation next) {
-        return new JobRecord(version, id, name, fingerprint, params, own.spec, durability, fencing, own.topics, store, conversion, sinkRetentionsMs, zoneRules, wiring, next);
+        return new JobRecord(
+                version,
+                id,
+                name,
+                fingerprint,
+                params,
+                own.spec,
+                durability,
+                fencing,
+                own.topics,
+                store,
+                conversion,
+                sinkRetentionsMs,
+                zoneRules,
+                wiring,
+                next);
     }
 
     JobRecord withSuccessor(@Nullable Incarnation next) {
@@ -184,11 +204,11 @@ public record JobRecord(
 
     private static WriteOnceRecord slot(Topics topics, String name) {
         return new WriteOnceRecord(topics, topicOf(name));
-}
+    }
 
-public static String topicOf(String name) {
-return name + ".job";
-}
+    public static String topicOf(String name) {
+        return name + ".job";
+    }
 
     static JobRecord decode(byte[] json) {
         int version = Json.read(json, Versioned.class).version();
@@ -243,12 +263,12 @@ return name + ".job";
                                 setting.name(),
                                 recorded instanceof Enum<?> constant ? Values.word(constant) : recorded,
                                 config.text(setting))));
-if (spec.resizing() == null) {
-        compare.accept(Setting.LANES, spec.lanes());
-        compare.accept(Setting.BINS, spec.bins());
-        compare.accept(Setting.EXCHANGE_LANES, spec.exchangeLanes());
-        compare.accept(Setting.EXCHANGE_BINS, spec.exchangeBins());
-}
+        if (spec.resizing() == null) {
+            compare.accept(Setting.LANES, spec.lanes());
+            compare.accept(Setting.BINS, spec.bins());
+            compare.accept(Setting.EXCHANGE_LANES, spec.exchangeLanes());
+            compare.accept(Setting.EXCHANGE_BINS, spec.exchangeBins());
+        }
         compare.accept(Setting.DURABILITY, durability);
         compare.accept(Setting.FENCING, fencing);
         if (config.find(Setting.STORE).isPresent()

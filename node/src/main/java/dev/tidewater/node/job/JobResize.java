@@ -1,35 +1,35 @@
 package dev.tidewater.node.job;
 
+import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
-import dev.tidewater.state.savepoint.SavepointWriter;
 import dev.tidewater.core.model.LaneId;
-import java.util.Objects;
-import java.util.Set;
-import dev.tidewater.core.resize.Sizes;
-import java.util.Map;
-import dev.tidewater.kafka.TopicSetup;
-import dev.tidewater.node.Cluster;
+import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.resize.ResizeRun;
-import dev.tidewater.state.store.CheckpointStore;
-import java.io.IOException;
+import dev.tidewater.core.resize.Resizing;
+import dev.tidewater.core.resize.Sizes;
 import dev.tidewater.core.resize.Successor;
 import dev.tidewater.core.resize.Takeover;
-import java.util.List;
-import dev.tidewater.state.savepoint.Savepoint;
-import dev.tidewater.state.format.StoreFile;
-import dev.tidewater.node.config.UserError;
-import dev.tidewater.core.model.JobSpec;
-import java.util.TreeMap;
-import dev.tidewater.core.resize.Resizing;
-import java.util.function.UnaryOperator;
 import dev.tidewater.core.savepoint.SaveOrder;
-import dev.tidewater.core.model.Layout;
 import dev.tidewater.kafka.TopicIdentity;
-import dev.tidewater.state.restore.Division;
-import java.util.Optional;
-import dev.tidewater.core.model.Topic;
+import dev.tidewater.kafka.TopicSetup;
 import dev.tidewater.kafka.Topics;
+import dev.tidewater.node.Cluster;
+import dev.tidewater.node.config.UserError;
+import dev.tidewater.state.format.StoreFile;
+import dev.tidewater.state.restore.Division;
+import dev.tidewater.state.savepoint.Savepoint;
+import dev.tidewater.state.savepoint.SavepointWriter;
+import dev.tidewater.state.store.CheckpointStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /// The steps of a resize that need the store or the job's record. Each blocks, and may be repeated by any leader.
 ///
@@ -50,7 +50,8 @@ public record JobResize(Cluster cluster, Topics topics) {
             JobVersion version = JobVersion.newestOf(savepoint.job().upgrades());
             Division division = new Division(layout.of(version, versions.graph(version)), store, Set.of(), means);
             JobRecord.Incarnation next = new JobRecord.Incarnation(
-                    Successor.divided(spec, division.join(List.of(division.write(savepoint, Division.Part.ALL)))), identities);
+                    Successor.divided(spec, division.join(List.of(division.write(savepoint, Division.Part.ALL)))),
+                    identities);
             amend(newest -> {
                 if (!Objects.equals(newest.wiring(), job.wiring())) {
                     throw new UserError("an upgrade that adds topics has yet to finish");
@@ -62,27 +63,35 @@ public record JobResize(Cluster cluster, Topics topics) {
 
     private Map<String, TopicIdentity> createTopics(Layout next) {
         Map<String, TopicIdentity> all = new TreeMap<>(cluster.job().topics());
-        List<Topic> added = next.topics().stream().filter(topic -> !all.containsKey(topic.name())).toList();
+        List<Topic> added = next.topics().stream()
+                .filter(topic -> !all.containsKey(topic.name()))
+                .toList();
         TopicSetup setup = new TopicSetup(topics);
         setup.checkGrowth(sourcesOf(next));
         TopicClaims.checkAdded(topics, next, added);
         setup.create(added, cluster.job().durability());
         all.keySet().removeAll(ownTopicsOf(cluster.job().spec().incarnation()));
         added.forEach(topic -> all.put(topic.name(), topics.identify(topic.name())));
-        sourcesOf(next).forEach(source -> all.computeIfPresent(source.name(), (_, was) -> new TopicIdentity(was.id(), source.partitions())));
+        sourcesOf(next)
+                .forEach(source -> all.computeIfPresent(
+                        source.name(), (_, was) -> new TopicIdentity(was.id(), source.partitions())));
         return all;
     }
 
     private static List<Topic> sourcesOf(Layout layout) {
-        return layout.topics().stream().filter(topic -> topic.use() == Topic.Use.SOURCE).toList();
+        return layout.topics().stream()
+                .filter(topic -> topic.use() == Topic.Use.SOURCE)
+                .toList();
     }
 
     /// Those that no other incarnation uses.
     private List<String> ownTopicsOf(int incarnation) {
         int ending = cluster.job().spec().ownTopic("").length();
         return cluster.layout().topics().stream()
-                .filter(topic -> Set.of(Topic.Use.LEDGER, Topic.Use.PULSE, Topic.Use.EXCHANGE).contains(topic.use()))
-                .map(topic -> JobSpec.numbered(topic.name().substring(0, topic.name().length() - ending), incarnation))
+                .filter(topic -> Set.of(Topic.Use.LEDGER, Topic.Use.PULSE, Topic.Use.EXCHANGE)
+                        .contains(topic.use()))
+                .map(topic ->
+                        JobSpec.numbered(topic.name().substring(0, topic.name().length() - ending), incarnation))
                 .toList();
     }
 
@@ -93,19 +102,26 @@ public record JobResize(Cluster cluster, Topics topics) {
     /// It leaves alone a record that has gone on to another layout or job.
     private JobRecord amend(UnaryOperator<JobRecord> change) {
         JobRecord job = cluster.job();
-        return job.amend(topics, newest -> newest.id().equals(job.id()) && newest.suffix().equals(job.suffix()) ? change.apply(newest) : newest);
+        return job.amend(
+                topics,
+                newest -> newest.id().equals(job.id()) && newest.suffix().equals(job.suffix())
+                        ? change.apply(newest)
+                        : newest);
     }
 
     /// Empty until its state has been divided.
     public Optional<JobRecord> successorIn(ResizeRun run) {
-        return amend(UnaryOperator.identity()).ofSuccessor().filter(next -> next.spec().incarnation() == run.incarnation());
+        return amend(UnaryOperator.identity())
+                .ofSuccessor()
+                .filter(next -> next.spec().incarnation() == run.incarnation());
     }
 
     /// Makes the successor the job, and returns the job's record.
     ///
     /// @param successor as [#successorIn] gave it
     public JobRecord takeOver(JobRecord successor, Takeover takeover) {
-        return amend(newest -> newest.with(new JobRecord.Incarnation(Successor.takingOver(successor.spec(), takeover), successor.topics()), null));
+        return amend(newest -> newest.with(
+                new JobRecord.Incarnation(Successor.takingOver(successor.spec(), takeover), successor.topics()), null));
     }
 
     /// Gives the sources a partition for each lane. Producers use them at once, so it has to follow [#takeOver].
@@ -133,12 +149,16 @@ public record JobResize(Cluster cluster, Topics topics) {
             }
         }
         removeSavepoint(incarnation);
-        new TopicSetup(topics).delete(ownTopicsOf(incarnation).stream().filter(topics.names()::contains).toList());
+        new TopicSetup(topics)
+                .delete(ownTopicsOf(incarnation).stream()
+                        .filter(topics.names()::contains)
+                        .toList());
     }
 
     public void removeSavepoint(int incarnation) throws IOException {
         try (CheckpointStore files = cluster.placeOf(SaveOrder.RESIZE + incarnation)) {
-            new SavepointWriter(files, cluster.job().id()).delete(cluster.layout().lanes());
+            new SavepointWriter(files, cluster.job().id())
+                    .delete(cluster.layout().lanes());
         }
     }
 }

@@ -214,7 +214,8 @@ public final class JobRestore implements AutoCloseable {
                 conversion(),
                 replaced == null ? Map.of() : replaced.sinkRetentionsMs(),
                 null,
-                null, null);
+                null,
+                null);
         tellWhatIsLeft(handover.otherInputs(layout), progress);
         return replaced == null
                 ? draft.propose(topics)

@@ -66,7 +66,8 @@ public record TableSavepoint(Config config, String table, List<String> arguments
                 null,
                 Map.of(),
                 null,
-                null, null);
+                null,
+                null);
         try (CheckpointStore target = CheckpointStore.open(url)) {
             SavepointWriter writer = new SavepointWriter(target, OWNER);
             writer.claim();

@@ -1,6 +1,5 @@
 package dev.tidewater.node.link;
 
-import java.util.function.BiConsumer;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.Formats;
@@ -22,7 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +41,7 @@ public final class LinkServer implements AutoCloseable {
     private final Channel listener;
 
     /// @param job its id. A writer may add a suffix to that, which names its layout.
-/// @param inbox is given that suffix with each message, on the link's thread, and must not block
+    /// @param inbox is given that suffix with each message, on the link's thread, and must not block
     public LinkServer(
             InetSocketAddress address,
             Optional<? extends SslContext> tls,
@@ -89,7 +88,7 @@ public final class LinkServer implements AutoCloseable {
 
     private final class Connection extends Frames {
         private @Nullable Long writer;
-private String layout = "";
+        private String layout = "";
 
         @Override
         boolean isTrusted() {
@@ -99,7 +98,8 @@ private String layout = "";
         @Override
         void onFrame(Channel channel, byte[] content) {
             if (writer != null) {
-                inbox.accept(layout, 
+                inbox.accept(
+                        layout,
                         FrontierFrames.isOne(content)
                                 ? FrontierFrames.read(content)
                                 : Json.read(content, WorkerMessage.class));
@@ -116,7 +116,7 @@ private String layout = "";
                 return;
             }
             writer = hello.writer();
-layout = hello.job().substring(job.length());
+            layout = hello.job().substring(job.length());
             Frames.send(
                     channel,
                     hello.format() > Formats.FIRST
@@ -132,7 +132,9 @@ layout = hello.job().substring(job.length());
             if (hello.version() != Hello.VERSION) {
                 return "it speaks version " + hello.version() + ", not " + Hello.VERSION;
             }
-            return String.valueOf(hello.job()).startsWith(job) ? null : "it runs another job, or uses another Kafka cluster";
+            return String.valueOf(hello.job()).startsWith(job)
+                    ? null
+                    : "it runs another job, or uses another Kafka cluster";
         }
 
         @Override

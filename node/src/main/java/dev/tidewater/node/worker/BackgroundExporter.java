@@ -1,6 +1,5 @@
 package dev.tidewater.node.worker;
 
-import java.util.function.Function;
 import dev.tidewater.core.savepoint.Exporter;
 import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.node.Waits;
@@ -12,6 +11,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +26,7 @@ final class BackgroundExporter implements Exporter {
     private static final Duration STRETCH = Duration.ofMillis(2);
 
     private final CheckpointStore store;
-private final Function<String, CheckpointStore> places;
+    private final Function<String, CheckpointStore> places;
 
     @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
     private final Executor thread = Executors.newSingleThreadExecutor(Thread.ofPlatform()
@@ -39,8 +39,8 @@ private final Function<String, CheckpointStore> places;
     private long restedNs;
 
     /// @param places gives a savepoint's, by its URL
-BackgroundExporter(CheckpointStore store, Function<String, CheckpointStore> places) {
-this.places = places;
+    BackgroundExporter(CheckpointStore store, Function<String, CheckpointStore> places) {
+        this.places = places;
         this.store = store;
     }
 

@@ -72,7 +72,7 @@ final class EventLoop implements Runnable {
     private volatile boolean leaving;
     private volatile boolean ceasing;
     private volatile boolean vacated;
-private volatile boolean stopped;
+    private volatile boolean stopped;
 
     EventLoop(Shared shared, int thread) {
         this.shared = shared;
@@ -118,7 +118,8 @@ private volatile boolean stopped;
                 Guard.ofThisThread().onHang(hang -> shared.hangs.begin(hang, worker));
                 drive(worker, log, stalls);
                 link = null;
-                LOG.warn("Writer {} has retired: {}", writer, stopped ? "the job has another layout" : worker.retired());
+                LOG.warn(
+                        "Writer {} has retired: {}", writer, stopped ? "the job has another layout" : worker.retired());
                 if (worker.isOutgrown()) {
                     shared.rewire.run();
                 }
@@ -146,10 +147,10 @@ private volatile boolean stopped;
         }
     }
 
-/// Ends it, with no word to anyone.
-void stop() {
-stopped = true;
-}
+    /// Ends it, with no word to anyone.
+    void stop() {
+        stopped = true;
+    }
 
     void leave() {
         leaving = true;

@@ -1,7 +1,5 @@
 package dev.tidewater.node.worker;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.tidewater.api.guard.Guard;
 import dev.tidewater.state.StateHost;
 import java.io.IOException;
@@ -10,6 +8,8 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 
 /// Shrinks the state cache when the rest of the process takes more than [MemoryPlan] allowed it. What the compiler,
 /// the collector and a job's own libraries take cannot be known in advance, and a container kills for it.
@@ -45,12 +45,12 @@ final class MemoryWatch implements Runnable {
 
     /// Only Linux says what a process holds. The heap has a guard of its own, against an input that would fill it.
     static MemoryWatch start(MemoryPlan plan) {
-MemoryWatch watch = new MemoryWatch(plan);
+        MemoryWatch watch = new MemoryWatch(plan);
         Guard.prepare();
         if (Files.exists(STATUS)) {
             Thread.ofPlatform().daemon().name("memory-watch").start(watch);
-}
-return watch;
+        }
+        return watch;
     }
 
     @Override

@@ -1,38 +1,29 @@
 package dev.tidewater.node.worker;
 
-import dev.tidewater.node.job.JobRecord;
-import dev.tidewater.node.RecordWatch;
-import java.util.HashSet;
-import java.util.Objects;
-import dev.tidewater.node.local.Directory;
-import java.util.Set;
-import java.nio.file.Files;
-import java.util.stream.Stream;
-import java.io.UncheckedIOException;
 import static java.util.Objects.requireNonNull;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.ConcurrentNavigableMap;
+
 import dev.tidewater.api.guard.JobProcess;
-import dev.tidewater.api.guard.Limits;
-import dev.tidewater.core.model.Site;
-import dev.tidewater.core.worker.context.WorkerSettings;
-import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.node.Cluster;
+import dev.tidewater.node.RecordWatch;
 import dev.tidewater.node.Restart;
-import dev.tidewater.node.Retries;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.PlainTraffic;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.Tls;
-import dev.tidewater.node.config.Token;
-import dev.tidewater.node.link.LinkClient;
-import dev.tidewater.state.StateHost;
+import dev.tidewater.node.job.JobRecord;
+import dev.tidewater.node.local.Directory;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
 
 /// A running worker. It has writers for each layout that the job's record names.
 public final class WorkerNode {
@@ -52,7 +43,15 @@ public final class WorkerNode {
             config.get(Setting.COORDINATORS)
                     .forEach(address -> PlainTraffic.check(config, address.getHostString(), Setting.COORDINATORS));
         }
-        host = new Writers.Host(name, data, memory, MemoryWatch.start(memory), new BackgroundVersions(cluster.versions().guarded()), new JobProcess(), CpuWatch.start(memory.threads()), restart);
+        host = new Writers.Host(
+                name,
+                data,
+                memory,
+                MemoryWatch.start(memory),
+                new BackgroundVersions(cluster.versions().guarded()),
+                new JobProcess(),
+                CpuWatch.start(memory.threads()),
+                restart);
         dropOtherCaches(data, cluster.job());
         heed(cluster.job());
         config.find(Setting.HEALTH_PORT)
@@ -67,7 +66,8 @@ public final class WorkerNode {
 
     /// The job may have been resized while this worker was down.
     private static void dropOtherCaches(Path data, JobRecord job) throws IOException {
-        try (var caches = Files.newDirectoryStream(data, "{%1$s,%1$s.[0-9],%1$s.[0-9][0-9]}".formatted(Writers.CACHE))) {
+        try (var caches =
+                Files.newDirectoryStream(data, "{%1$s,%1$s.[0-9],%1$s.[0-9][0-9]}".formatted(Writers.CACHE))) {
             for (Path cache : caches) {
                 if (layoutsOf(job).stream().noneMatch(layout -> cache.endsWith(Writers.CACHE + layout.suffix()))) {
                     Directory.delete(cache);
@@ -86,7 +86,8 @@ public final class WorkerNode {
             Writers running = layouts.get(layout.spec().incarnation());
             if (running == null) {
                 layouts.put(layout.spec().incarnation(), start(layout));
-            } else if (!Objects.equals(running.cluster.job().spec().resizing(), layout.spec().resizing())) {
+            } else if (!Objects.equals(
+                    running.cluster.job().spec().resizing(), layout.spec().resizing())) {
                 running.cluster.update(layout);
             }
         }

@@ -1,26 +1,24 @@
 package dev.tidewater.node.worker;
 
-import dev.tidewater.core.model.VersionLoader;
-import dev.tidewater.node.Threads;
-import dev.tidewater.node.local.Directory;
 import dev.tidewater.api.guard.JobProcess;
 import dev.tidewater.api.guard.Limits;
 import dev.tidewater.core.model.Site;
+import dev.tidewater.core.model.VersionLoader;
 import dev.tidewater.core.worker.context.WorkerSettings;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Restart;
 import dev.tidewater.node.Retries;
+import dev.tidewater.node.Threads;
 import dev.tidewater.node.config.Config;
-import dev.tidewater.node.config.PlainTraffic;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.Tls;
 import dev.tidewater.node.config.Token;
 import dev.tidewater.node.link.LinkClient;
+import dev.tidewater.node.local.Directory;
 import dev.tidewater.state.StateHost;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -32,7 +30,15 @@ final class Writers implements AutoCloseable {
     /// What all of a worker's layouts use.
     ///
     /// @param data holds their caches
-    record Host(String name, Path data, MemoryPlan memory, MemoryWatch caches, VersionLoader versions, JobProcess process, CpuWatch cpu, Restart restart) {}
+    record Host(
+            String name,
+            Path data,
+            MemoryPlan memory,
+            MemoryWatch caches,
+            VersionLoader versions,
+            JobProcess process,
+            CpuWatch cpu,
+            Restart restart) {}
 
     final Cluster cluster;
     final List<EventLoop> loops;
@@ -46,7 +52,8 @@ final class Writers implements AutoCloseable {
         String job = cluster.job().id() + cluster.job().suffix();
         Path cache = host.data.resolve(CACHE + cluster.job().suffix());
         threads.<AutoCloseable>own(() -> Directory.delete(cache));
-        StateHost state = threads.own(StateHost.open(job, cache, threads.own(cluster.openStore()), memory.cacheBytes(), memory.pageCacheBytes()));
+        StateHost state = threads.own(StateHost.open(
+                job, cache, threads.own(cluster.openStore()), memory.cacheBytes(), memory.pageCacheBytes()));
         threads.own(host.caches.add(state));
         EventLoop.Shared shared = new EventLoop.Shared(
                 host.name,
@@ -58,13 +65,18 @@ final class Writers implements AutoCloseable {
                 settings(config, memory),
                 state,
                 new BackgroundExporter(threads.own(cluster.openStore()), cluster::placeOf),
-                threads.own(new LinkClient(config.get(Setting.COORDINATORS), Tls.client(config), Token.of(config), job)),
+                threads.own(
+                        new LinkClient(config.get(Setting.COORDINATORS), Tls.client(config), Token.of(config), job)),
                 host.process,
                 new HangReport(cluster.kafka(), host.restart),
                 host.cpu);
-        loops = IntStream.range(0, memory.threads()).mapToObj(thread -> new EventLoop(shared, thread)).toList();
+        loops = IntStream.range(0, memory.threads())
+                .mapToObj(thread -> new EventLoop(shared, thread))
+                .toList();
         for (int thread = 0; thread < loops.size(); thread++) {
-            threads.start(Thread.ofPlatform().name("writer-" + thread).stackSize(Limits.USUAL.stackBytes()), loops.get(thread));
+            threads.start(
+                    Thread.ofPlatform().name("writer-" + thread).stackSize(Limits.USUAL.stackBytes()),
+                    loops.get(thread));
         }
     }
 

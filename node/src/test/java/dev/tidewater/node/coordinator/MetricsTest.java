@@ -114,6 +114,7 @@ class MetricsTest {
                 new StatusView.StoreView(1, 2, 0, 0, null),
                 stuck.stream().map(StuckView::problem).toList(),
                 List.of(),
-                SavepointsView.NONE, null);
+                SavepointsView.NONE,
+                null);
     }
 }

@@ -131,7 +131,8 @@ final class ScriptedLeader {
                 new StatusView.StoreView(0, 0, 0, 0, null),
                 hasProblem ? List.of("worker-2, lane 0: " + usersText) : List.of(),
                 List.of(),
-                savepoints, null);
+                savepoints,
+                null);
     }
 
     private WorkerView worker(int number, double busy) {

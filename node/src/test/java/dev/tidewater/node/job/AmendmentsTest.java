@@ -97,6 +97,7 @@ class AmendmentsTest {
                 null,
                 Map.of(),
                 null,
-                null, null);
+                null,
+                null);
     }
 }

@@ -170,7 +170,8 @@ class JobJarTest {
                 null,
                 Map.of(),
                 null,
-                null, null);
+                null,
+                null);
         return new VersionStore(job, code, first, store, dir.resolve("copies"));
     }
 

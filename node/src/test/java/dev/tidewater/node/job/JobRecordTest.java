@@ -43,7 +43,8 @@ class JobRecordTest {
                 null,
                 Map.of(),
                 null,
-                null, null);
+                null,
+                null);
     }
 
     @ParameterizedTest

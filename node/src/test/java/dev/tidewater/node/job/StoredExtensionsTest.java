@@ -71,7 +71,8 @@ class StoredExtensionsTest {
                         null,
                         Map.of(),
                         null,
-                        null, null)
+                        null,
+                        null)
                 .propose(topics);
     }
 

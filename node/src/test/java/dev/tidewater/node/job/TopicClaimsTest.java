@@ -100,7 +100,8 @@ class TopicClaimsTest {
                 null,
                 Map.of(),
                 null,
-                null, null);
+                null,
+                null);
 
         assertThatThrownBy(() -> TopicClaims.checkApart(bridging("toll.bridge.feed"), other))
                 .hasMessageContaining("Bridge feed itself");

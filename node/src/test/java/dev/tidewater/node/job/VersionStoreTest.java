@@ -194,7 +194,8 @@ class VersionStoreTest {
                 null,
                 Map.of(),
                 null,
-                null, null);
+                null,
+                null);
         VersionStore versions = new VersionStore(job, code, first, store, dir.resolve("copies"));
         all.stream().skip(1).forEach(phase -> upgrade(versions, phase));
         return versions;

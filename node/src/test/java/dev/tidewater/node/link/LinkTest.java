@@ -276,8 +276,12 @@ class LinkTest {
     }
 
     private LinkServer server(Config config, int port, Queue<WorkerMessage> into) {
-        LinkServer server =
-                new LinkServer(new InetSocketAddress(LOOPBACK, port), Tls.server(config), TOKEN, "job", (_, message) -> into.add(message));
+        LinkServer server = new LinkServer(
+                new InetSocketAddress(LOOPBACK, port),
+                Tls.server(config),
+                TOKEN,
+                "job",
+                (_, message) -> into.add(message));
         opened.add(server);
         return server;
     }

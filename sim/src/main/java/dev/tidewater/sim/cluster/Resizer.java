@@ -66,13 +66,14 @@ public final class Resizer {
             }
             leader.resizes().onDivided(run, null);
         } else if (successor != null && run.takeover() != null) {
-            CoordinatorNode twin = successor.coordinators().get(former.coordinators().indexOf(node));
-if (twin.isRunning()) {
-twin.board().takeOver(run.takeover());
-}
-if (world.dice().chance(0.1)) {
-record(successor, run.takeover());
-}
+            CoordinatorNode twin =
+                    successor.coordinators().get(former.coordinators().indexOf(node));
+            if (twin.isRunning()) {
+                twin.board().takeOver(run.takeover());
+            }
+            if (world.dice().chance(0.1)) {
+                record(successor, run.takeover());
+            }
         } else if (successor != null) {
             CoordinatorNode twin =
                     successor.coordinators().get(former.coordinators().indexOf(node));

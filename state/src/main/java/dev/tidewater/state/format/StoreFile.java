@@ -8,18 +8,18 @@ import org.jspecify.annotations.Nullable;
 
 /// A file of runs or of extras in a lane's folder of the store, named after the checkpoint that wrote it.
 public record StoreFile(CheckpointId writtenFor, int number, int length) {
-private static final String LANE = "lane-";
+    private static final String LANE = "lane-";
     /// Also matches what an interrupted write leaves behind.
     private static final Pattern NAME =
             Pattern.compile("w(-?\\d{1,18})-s(-?\\d{1,18})(?:-\\d+\\.pack|\\.manifest)(?:\\..+\\.tmp)?");
 
     public static String folder(LaneId lane) {
         return LANE + lane.stage() + "-" + lane.index();
-}
+    }
 
-public static boolean isFolderOfLane(String folder) {
-return folder.startsWith(LANE);
-}
+    public static boolean isFolderOfLane(String folder) {
+        return folder.startsWith(LANE);
+    }
 
     public static String manifestName(CheckpointId id) {
         return prefix(id) + ".manifest";

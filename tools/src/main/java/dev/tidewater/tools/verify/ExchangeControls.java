@@ -1,7 +1,7 @@
 package dev.tidewater.tools.verify;
 
-import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.ExchangeTime;
@@ -30,7 +30,7 @@ final class ExchangeControls {
         this.partition = scope.layout().stage(lane.stage()).partition(lane.index());
         this.rollbacks = scope.rollbacksOf(lane);
         this.points = new PointTimes(rollbacks);
-this.version = scope.firstVersion(lane).map(JobVersion::number).orElse(0);
+        this.version = scope.firstVersion(lane).map(JobVersion::number).orElse(0);
         this.marks = new Marks(scope.layout(), lane);
     }
 

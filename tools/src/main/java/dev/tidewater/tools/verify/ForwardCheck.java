@@ -52,8 +52,10 @@ final class ForwardCheck {
             this.strays = strays;
             isBridged = stage.kind() == Stage.Kind.BRIDGE;
             from = stage.partition(partition);
-// The former layout of a resized job had forwarded what comes before the start.
-lastCopied = isBridged || scope.layout().spec().resizing() == null ? -1 : scope.start(new LaneId(stage.index(), partition)) - 1;
+            // The former layout of a resized job had forwarded what comes before the start.
+            lastCopied = isBridged || scope.layout().spec().resizing() == null
+                    ? -1
+                    : scope.start(new LaneId(stage.index(), partition)) - 1;
             stamps = new TableStamps(scope.layout().spec(), from);
             held = new HeldOffsets(scope, from);
             order = new AppendOrderCheck(scope, from);

@@ -1,9 +1,8 @@
 package dev.tidewater.tools.verify;
 
-import dev.tidewater.core.resize.Resizing;
 import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.api.Partitioning;
-import dev.tidewater.core.resize.Splice;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.bin.FormerRecords;
 import dev.tidewater.core.bridge.Copies;
@@ -17,6 +16,8 @@ import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Topic;
+import dev.tidewater.core.resize.Resizing;
+import dev.tidewater.core.resize.Splice;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.SourceTime;
@@ -40,7 +41,7 @@ final class InputLaneCheck {
     private final LaneId lane;
     private final Partition partition;
     private final Marks marks;
-private final Splice splice;
+    private final Splice splice;
     private final Rollbacks rollbacks;
     private final PointTimes points;
     private final Announcements announcements;
@@ -60,7 +61,7 @@ private final Splice splice;
     private long stopOffset = Long.MAX_VALUE;
 
     private long inputs;
-private boolean isBeforeSplice;
+    private boolean isBeforeSplice;
     private boolean holdsCopies;
     private boolean hasLateCopy;
     private @Nullable Output lastReject;
@@ -94,13 +95,15 @@ private boolean isBeforeSplice;
         if (mayHaveStrays) {
             reference.awaitStrays(scope.layout().spec().trialEvents());
         }
-splice = new Splice(scope.layout(), lane);
-scope.firstVersion(lane).ifPresent(this::upgrade);
-Resizing resizing = scope.layout().spec().resizing();
-if (resizing != null) {
-isBeforeSplice = true;
-reference.goOnIn(lane.index() % resizing.formerLanes(), resizing.formerLanes() == 1 ? Partitioning.JAVA : imposed(resizing, resizing.formerAnyThrough()));
-}
+        splice = new Splice(scope.layout(), lane);
+        scope.firstVersion(lane).ifPresent(this::upgrade);
+        Resizing resizing = scope.layout().spec().resizing();
+        if (resizing != null) {
+            isBeforeSplice = true;
+            reference.goOnIn(
+                    lane.index() % resizing.formerLanes(),
+                    resizing.formerLanes() == 1 ? Partitioning.JAVA : imposed(resizing, resizing.formerAnyThrough()));
+        }
         reference.follow(RecordedDecisions.of(scope, List.of(lane)));
         scope.tables().get().ifPresent(tables -> reference.readTables(tables::at));
         Optional.ofNullable(scope.starts().get(lane)).ifPresent(reference::startFrom);
@@ -184,11 +187,11 @@ reference.goOnIn(lane.index() % resizing.formerLanes(), resizing.formerLanes() =
         for (JobVersion lost; (lost = announcements.pollBefore(record.offset())) != null; ) {
             upgrade(lost);
         }
-if (isBeforeSplice && !splice.isBefore(record.offset())) {
-isBeforeSplice = false;
-Resizing resizing = requireNonNull(scope.layout().spec().resizing());
-reference.goOnIn(lane.index(), imposed(resizing, resizing.anyThrough()));
-}
+        if (isBeforeSplice && !splice.isBefore(record.offset())) {
+            isBeforeSplice = false;
+            Resizing resizing = requireNonNull(scope.layout().spec().resizing());
+            reference.goOnIn(lane.index(), imposed(resizing, resizing.anyThrough()));
+        }
         Control control = marks.control(record);
         Origin origin = marks.origin(record);
         if (rollbacks.passOver(record, control, origin)
@@ -212,7 +215,9 @@ reference.goOnIn(lane.index(), imposed(resizing, resizing.anyThrough()));
         lastReject = null;
         bridged.onRecord(record.timestamp());
         reference.accept(
-                new Input(Splice.inPartition(record.offset()), stampMs,
+                new Input(
+                        Splice.inPartition(record.offset()),
+                        stampMs,
                         key,
                         record.value(),
                         control != null,

@@ -124,15 +124,23 @@ final class LaterStagesCheck {
     private void takeControls(LaneId lane, TenureCheck tenures) {
         ExchangeControls read = requireNonNull(controls.get(lane));
         tenures.excuseSince(read.points());
-scope.firstVersion(lane).ifPresent(version -> upgrade(lane, version));
+        scope.firstVersion(lane).ifPresent(version -> upgrade(lane, version));
         for (ExchangeControls.Placed placed : read.found()) {
             if (placed.control() instanceof Control.Handoff handoff) {
                 tenures.onHandoff(handoff, placed.untouchedMs());
             } else if (placed.control() instanceof Control.Upgrade(JobVersion version)) {
                 upgrade(lane, version.notBefore(placed.untouchedMs()));
-}}}
+            }
+        }
+    }
 
-private void upgrade(LaneId lane, JobVersion version) {
-reference.upgrade(new Lane(lane.stage(), lane.index()), layout.stage(lane.stage()).lanes(), Homes::lane, version.number(), version.fromMs(), scope.graphOf(version));
-}
+    private void upgrade(LaneId lane, JobVersion version) {
+        reference.upgrade(
+                new Lane(lane.stage(), lane.index()),
+                layout.stage(lane.stage()).lanes(),
+                Homes::lane,
+                version.number(),
+                version.fromMs(),
+                scope.graphOf(version));
+    }
 }

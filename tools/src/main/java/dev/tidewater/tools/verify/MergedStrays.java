@@ -64,7 +64,8 @@ final class MergedStrays implements Strays {
         JobSpec spec = scope.layout().spec();
         highestMs =
                 record.timestampType() == TimestampType.LOG_APPEND_TIME ? Math.max(highestMs, record.timestamp()) : 0;
-        if (record.offset() < end() && record.offset() > scope.lastCopied(home, partition)
+        if (record.offset() < end()
+                && record.offset() > scope.lastCopied(home, partition)
                 && isCopied(scope.layout(), partition, record)
                 && Copies.shape(
                                 key,

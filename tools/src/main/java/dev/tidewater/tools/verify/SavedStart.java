@@ -1,19 +1,17 @@
 package dev.tidewater.tools.verify;
 
-import java.util.concurrent.ConcurrentHashMap;
-import dev.tidewater.core.resize.Resizing;
-import dev.tidewater.core.ledger.LaneLedger;
-import java.util.stream.Collectors;
-import dev.tidewater.core.model.SourceOrder;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
+import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.resize.Resizing;
 import dev.tidewater.core.savepoint.Item;
 import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.state.savepoint.Savepoint;
@@ -30,7 +28,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /// The savepoint from which a check starts, in place of empty state. It is read as it was written, so the check does
 /// not rest on how a restore has divided it.
@@ -43,7 +43,7 @@ final class SavedStart {
     private final boolean isOwn;
     private final Set<String> dropped;
     private final Graph graph;
-private final Map<LaneId, Map<Integer, Long>> copied = new ConcurrentHashMap<>();
+    private final Map<LaneId, Map<Integer, Long>> copied = new ConcurrentHashMap<>();
     private final Map<String, Node.Keyed> operators = new HashMap<>();
 
     SavedStart(Savepoint savepoint, Layout layout, Function<JobVersion, Graph> versions) {
@@ -53,7 +53,8 @@ private final Map<LaneId, Map<Integer, Long>> copied = new ConcurrentHashMap<>()
         this.isOwn = start == null || !start.savepoint().equals(savepoint.id());
         this.dropped = start == null || isOwn ? Set.of() : Set.copyOf(start.dropped());
         this.graph = savepoint.job().upgrades().stream()
-                .filter(version -> (isOwn || layout.spec().resizing() != null) && version.number() == savepoint.job().version())
+                .filter(version -> (isOwn || layout.spec().resizing() != null)
+                        && version.number() == savepoint.job().version())
                 .findFirst()
                 .map(versions)
                 .orElse(layout.graph());
@@ -64,18 +65,22 @@ private final Map<LaneId, Map<Integer, Long>> copied = new ConcurrentHashMap<>()
         }
     }
 
-        /// A stage's output of an earlier time is not compared.
+    /// A stage's output of an earlier time is not compared.
     long firstMs(int stage) {
         Resizing resizing = layout.spec().resizing();
-        return isOwn || resizing == null ? runFromMs() : requireNonNull(resizing.takeover()).timeMs(stage);
+        return isOwn || resizing == null
+                ? runFromMs()
+                : requireNonNull(resizing.takeover()).timeMs(stage);
     }
 
     /// For each partition, the offset of the last record whose copy had reached the lane that had a lane's keys.
     Map<Integer, Long> copiedTo(LaneId lane) {
-        return copied.computeIfAbsent(lane, _ -> sharesOf(lane).stream()
-                .flatMap(share -> Unchecked.get(() -> savepoint.counts(share)).stream())
-                .flatMap(bin -> bin.copied().entrySet().stream())
-                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max)));
+        return copied.computeIfAbsent(
+                lane,
+                _ -> sharesOf(lane).stream()
+                        .flatMap(share -> Unchecked.get(() -> savepoint.counts(share)).stream())
+                        .flatMap(bin -> bin.copied().entrySet().stream())
+                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::max)));
     }
 
     private long runFromMs() {
@@ -104,16 +109,16 @@ private final Map<LaneId, Map<Integer, Long>> copied = new ConcurrentHashMap<>()
         StateVisitor state = reference.startAt(runFromMs());
         if (!isOwn) {
             SourceOrder order = new LaneLedger(layout, lane).origin().order();
-reference.setTime(layout.spec().startMs(), order == null ? 0 : order.stampMs());
+            reference.setTime(layout.spec().startMs(), order == null ? 0 : order.stampMs());
         }
         read(lane, item -> {
             show(item, state);
             if (!isOwn && item instanceof Item.Waiting waiting) {
                 if (layout.spec().resizing() != null && layout.goesByStamps(layout.stage(lane.stage()))) {
-reference.keep(waiting.partition(), inputOf(waiting));
-} else {
-reference.keepBridged(waiting.partition(), inputOf(waiting));
-}
+                    reference.keep(waiting.partition(), inputOf(waiting));
+                } else {
+                    reference.keepBridged(waiting.partition(), inputOf(waiting));
+                }
             }
         });
     }

@@ -1,7 +1,7 @@
 package dev.tidewater.tools.verify;
 
-import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.api.graph.Graph;
+import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.JobVersion;

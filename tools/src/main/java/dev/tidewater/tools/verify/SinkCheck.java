@@ -1,6 +1,5 @@
 package dev.tidewater.tools.verify;
 
-import dev.tidewater.core.resize.Splice;
 import dev.tidewater.api.Headers;
 import dev.tidewater.api.graph.Outgoing;
 import dev.tidewater.core.ledger.LaneLedger;
@@ -10,6 +9,7 @@ import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.resize.Splice;
 import dev.tidewater.core.wire.OutputPosition;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,7 +38,7 @@ final class SinkCheck implements AutoCloseable {
     private final long firstMs;
 
     private final long[] sentBefore;
-private final Splice splice;
+    private final Splice splice;
     private final TenureCheck.Writes writes;
     private @Nullable Finding stranger;
     private long expected;
@@ -57,7 +57,7 @@ private final Splice splice;
         this.partition = partition;
         this.patience = scope.patience();
         this.writes = writes;
-this.splice = new Splice(layout, lane);
+        this.splice = new Splice(layout, lane);
         cursor = scope.logs().open(partition, layout.spec().startOffset(partition));
         bins = new BinOutput[stage.binsPerLane()];
         firstMs = scope.saved().get().map(saved -> saved.firstMs(lane.stage())).orElse(Long.MIN_VALUE);
@@ -201,9 +201,9 @@ this.splice = new Splice(layout, lane);
         OutputPosition next = OutputPosition.restoredBy(new StockRecord(record));
         int bin = next == null ? -1 : next.bin() - stage.binNumber(lane.index(), 0);
         if (next != null && isSiblings(next.bin())) {
-return true;
-}
-if (next == null || bin < 0 || bin >= bins.length || !(bins[bin] instanceof CompactedOutput output)) {
+            return true;
+        }
+        if (next == null || bin < 0 || bin >= bins.length || !(bins[bin] instanceof CompactedOutput output)) {
             return false;
         }
         Headers headers = Outgoing.jobsOwn(new StockRecord(record).headers());
@@ -215,16 +215,20 @@ if (next == null || bin < 0 || bin >= bins.length || !(bins[bin] instanceof Comp
     /// reads its own records there, and none reads those of a former layout.
     private boolean isAnothers(OutputPosition position) {
         if (position.stage() == stage.index()) {
-            
+
             return splice.isSilentAt(position.timeMs()) || isSiblings(position.bin());
         }
         return layout.stages().stream()
-                .anyMatch(each -> each.index() == position.stage() && each.sinks(partition.index()).contains(partition));
+                .anyMatch(each -> each.index() == position.stage()
+                        && each.sinks(partition.index()).contains(partition));
     }
 
     private boolean isSiblings(int binNumber) {
         int from = binNumber / stage.binsPerLane();
-        return from != lane.index() && from >= 0 && from < stage.lanes() && stage.sinks(from).contains(partition);
+        return from != lane.index()
+                && from >= 0
+                && from < stage.lanes()
+                && stage.sinks(from).contains(partition);
     }
 
     static @Nullable OutputPosition positionOf(ConsumerRecord<byte[], byte[]> record) {

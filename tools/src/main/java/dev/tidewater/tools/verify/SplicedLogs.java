@@ -1,27 +1,28 @@
 package dev.tidewater.tools.verify;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.core.bridge.FerryFence;
-import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
-import java.time.Duration;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
-import dev.tidewater.core.wire.Control;
-import dev.tidewater.core.wire.Origin;
-import org.jspecify.annotations.Nullable;
-import dev.tidewater.core.resize.Takeover;
-import java.util.Map;
+import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.resize.Resizing;
-import static java.util.Objects.requireNonNull;
-import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.worker.cursor.Cursor;
-import java.util.List;
-import dev.tidewater.core.wire.SourceTime;
 import dev.tidewater.core.resize.Splice;
-import dev.tidewater.core.model.Layout;
-import org.apache.kafka.common.header.internals.RecordHeaders;
-import org.apache.kafka.common.header.Headers;
+import dev.tidewater.core.resize.Takeover;
+import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.Origin;
+import dev.tidewater.core.wire.SourceTime;
+import dev.tidewater.core.worker.cursor.Cursor;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.jspecify.annotations.Nullable;
 
 /// The logs of a resized job, in which each source's lane shows only the records that are its own to deal with.
 /// An added lane begins in a former partition; see [Splice]. Any other record only moves the lane's time.
@@ -59,7 +60,8 @@ final class SplicedLogs implements Logs {
     @Override
     public Cursor open(Partition partition, long offset) {
         return layout.stages().stream()
-                .filter(stage -> stage.kind() == Stage.Kind.SOURCE && stage.topic().equals(partition.topic()))
+                .filter(stage ->
+                        stage.kind() == Stage.Kind.SOURCE && stage.topic().equals(partition.topic()))
                 .findAny()
                 .<Cursor>map(stage -> new Spliced(stage, partition.index(), offset))
                 .orElseGet(() -> logs.open(partition, offset));
@@ -94,7 +96,10 @@ final class SplicedLogs implements Logs {
                 records = logs.open(stage.partition(lane.index()), 0);
                 shift = 0;
             }
-            return records.poll(timeout).stream().filter(record -> shift == 0 || record.offset() < end).map(this::shown).toList();
+            return records.poll(timeout).stream()
+                    .filter(record -> shift == 0 || record.offset() < end)
+                    .map(this::shown)
+                    .toList();
         }
 
         private ConsumerRecord<byte[], byte[]> shown(ConsumerRecord<byte[], byte[]> record) {
@@ -104,18 +109,25 @@ final class SplicedLogs implements Logs {
             if (control instanceof Control.Ruling(long timeMs, long beforeOffset)) {
                 return standIn(record, new Control.Ruling(timeMs, beforeOffset + shift));
             }
-            if (control == null ? isOwn(record.key(), origin, isFormers) : !(isFormers && control instanceof Control.Handoff)) {
+            if (control == null
+                    ? isOwn(record.key(), origin, isFormers)
+                    : !(isFormers && control instanceof Control.Handoff)) {
                 return with(record, record.key(), record.value(), record.headers());
             }
-            return standIn(record, layout.hasSourceTime(stage) ? frontier(SourceTime.signedMs(null, origin)) : new Control.Tick());
-}
+            return standIn(
+                    record,
+                    layout.hasSourceTime(stage) ? frontier(SourceTime.signedMs(null, origin)) : new Control.Tick());
+        }
 
-private Control frontier(long timeMs) {
-return FerryFence.isDue(layout.spec(), Formats.FIFTH) ? new Control.FencingFrontier(timeMs) : new Control.Frontier(timeMs);
-}
+        private Control frontier(long timeMs) {
+            return FerryFence.isDue(layout.spec(), Formats.FIFTH)
+                    ? new Control.FencingFrontier(timeMs)
+                    : new Control.Frontier(timeMs);
+        }
 
         private boolean isOwn(byte @Nullable [] key, @Nullable Origin origin, boolean isFormers) {
-            if (origin != null && origin.offset() <= lastCopied(lane, origin.lane().index())) {
+            if (origin != null
+                    && origin.offset() <= lastCopied(lane, origin.lane().index())) {
                 return false;
             }
             if (key == null || key.length == 0) {
@@ -127,12 +139,30 @@ return FerryFence.isDue(layout.spec(), Formats.FIFTH) ? new Control.FencingFront
 
         private ConsumerRecord<byte[], byte[]> standIn(ConsumerRecord<byte[], byte[]> record, Control control) {
             Slice value = control.signedFor(marks.signer(), lane);
-            return with(record, null, value.isNull() ? null : value.toArray(), new RecordHeaders().add(Control.HEADER, new byte[0]));
+            return with(
+                    record,
+                    null,
+                    value.isNull() ? null : value.toArray(),
+                    new RecordHeaders().add(Control.HEADER, new byte[0]));
         }
 
-        private ConsumerRecord<byte[], byte[]> with(ConsumerRecord<byte[], byte[]> record, byte @Nullable [] key, byte @Nullable [] value, Headers headers) {
-            return new ConsumerRecord<>(record.topic(), record.partition(), record.offset() + shift, record.timestamp(), record.timestampType(),
-                    record.serializedKeySize(), record.serializedValueSize(), key, value, headers, record.leaderEpoch());
+        private ConsumerRecord<byte[], byte[]> with(
+                ConsumerRecord<byte[], byte[]> record,
+                byte @Nullable [] key,
+                byte @Nullable [] value,
+                Headers headers) {
+            return new ConsumerRecord<>(
+                    record.topic(),
+                    record.partition(),
+                    record.offset() + shift,
+                    record.timestamp(),
+                    record.timestampType(),
+                    record.serializedKeySize(),
+                    record.serializedValueSize(),
+                    key,
+                    value,
+                    headers,
+                    record.leaderEpoch());
         }
 
         @Override

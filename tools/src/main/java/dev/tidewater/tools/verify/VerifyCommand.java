@@ -1,13 +1,13 @@
 package dev.tidewater.tools.verify;
 
-import dev.tidewater.core.resize.Resizing;
-import static java.util.Objects.requireNonNull;
-import dev.tidewater.core.model.Layout;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Json;
+import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
+import dev.tidewater.core.resize.Resizing;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.ClusterOptions;
 import dev.tidewater.node.config.Values;
@@ -137,7 +137,8 @@ public final class VerifyCommand implements Callable<Integer> {
     private static boolean wasTakenBy(JobRecord job, Savepoint savepoint) {
         return !savepoint.job().wasOffline()
                 && SavedCode.recordOf(savepoint)
-                        .filter(saved -> saved.id().equals(job.id()) && saved.suffix().equals(job.suffix()))
+                        .filter(saved ->
+                                saved.id().equals(job.id()) && saved.suffix().equals(job.suffix()))
                         .isPresent();
     }
 
@@ -190,7 +191,8 @@ public final class VerifyCommand implements Callable<Integer> {
         }
         String url = requireNonNull(layout.spec().restoration()).url();
         Savepoint first = Unchecked.get(() -> Savepoint.open(cluster.placeOf(url)));
-        return new SplicedLogs(new KafkaLogs(kafka), layout, resizing, new SavedStart(first, layout, cluster.versions()::graph));
+        return new SplicedLogs(
+                new KafkaLogs(kafka), layout, resizing, new SavedStart(first, layout, cluster.versions()::graph));
     }
 
     private static Verdict follow(Verifier verifier, Duration time) throws InterruptedException {

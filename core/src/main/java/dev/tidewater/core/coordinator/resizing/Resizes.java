@@ -81,7 +81,9 @@ public final class Resizes {
     }
 
     /// Begins a resize. A size of 0 stays as it is. Asking again for the same sizes is harmless.
-    public CompletableFuture<ResizeRun> begin(Sizes asked) {
+    ///
+    /// @param mayAddPartitions whether the operator says that the producers can bear that
+    public CompletableFuture<ResizeRun> begin(Sizes asked, boolean mayAddPartitions) {
         Sizes present = Sizes.of(layout.spec());
         Sizes sizes = asked.orThoseOf(present);
         ResizeRun last = settled();
@@ -98,6 +100,13 @@ public final class Resizes {
         sizes.whyNotAfter(present).or(this::obstacle).ifPresent(why -> {
             throw refused(why);
         });
+        if (sizes.lanes() > present.lanes()
+                && !mayAddPartitions
+                && layout.stages().stream().anyMatch(layout::goesByStamps)) {
+            throw refused(
+                    "more lanes need more partitions, and Kafka can lose the first records that a producer sends to a new one (KAFKA-15591);"
+                            + " stop the producers, or set their max.in.flight.requests.per.connection to 1, and then add --add-partitions");
+        }
         doublings = 0;
         return record(ResizeRun.of(last.incarnation() + 1, sizes, State.SAVING, last.lastPause()));
     }
@@ -264,8 +273,8 @@ public final class Resizes {
             change(run.decided(takeoverAt(pause, locating)));
         } else if (missed != null || wallMs - Math.min(firstStopMs, pause.wallMs()) > PATIENCE_MS) {
             if (!pause.isRehearsal()) {
-restUntilMs = Savepoints.cutTimeMs(wallMs, Math.min(doublings++, MOST_DOUBLINGS));
-}
+                restUntilMs = Savepoints.cutTimeMs(wallMs, Math.min(doublings++, MOST_DOUBLINGS));
+            }
             String late = hasSuccessorReached ? "the present layout" : "the new layout";
             change(run.in(
                     State.FOLLOWING,

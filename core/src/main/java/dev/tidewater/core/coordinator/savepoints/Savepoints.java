@@ -77,7 +77,7 @@ public final class Savepoints {
 
     /// Begins a savepoint at a logical time, or shortly if that is 0. Asking again for the one under way is harmless.
     public CompletableFuture<SavepointRun> take(String url, boolean stops, long atMs) {
-        
+
         if (stops && (ledger.state().isResizing() || ledger.hasUnread(ClusterRecord.ResizeChanged.class))) {
             throw refused("a resize is under way; wait for it, or give `tidewater resize --cancel`");
         }
@@ -350,7 +350,9 @@ public final class Savepoints {
                 ? null
                 : shown.attempt().order();
         return new SavepointsView(
-                shown.runs().stream().filter(run -> !run.url().startsWith(SaveOrder.RESIZE)).toList(),
+                shown.runs().stream()
+                        .filter(run -> !run.url().startsWith(SaveOrder.RESIZE))
+                        .toList(),
                 shown.schedule(),
                 shown.stoppedMs(),
                 order == null ? 0 : lanes.binsLeft(order, Saving::unsaved),

@@ -1,10 +1,10 @@
 package dev.tidewater.core.coordinator.view;
 
-import dev.tidewater.core.resize.ResizeRun;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidewater.core.message.Account;
 import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.resize.ResizeRun;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -48,7 +48,8 @@ public record StatusView(
         @Nullable StoreView store,
         List<String> problems,
         List<String> suggestions,
-        SavepointsView savepoints, @Nullable ResizeRun resize) {
+        SavepointsView savepoints,
+        @Nullable ResizeRun resize) {
     /// Releases before 0.5.0 list no stuck inputs, suggestions or savepoints.
     public StatusView {
         stuck = Objects.requireNonNullElse(stuck, List.of());
@@ -89,7 +90,8 @@ public record StatusView(
                 store,
                 Stream.concat(more.stream(), problems.stream()).toList(),
                 suggestions,
-                savepoints, resize);
+                savepoints,
+                resize);
     }
 
     /// One worker, over all its threads. A drain is done when `bins` is 0 while the job is `running`.

@@ -97,7 +97,7 @@ public final class Checkpointer {
     /// The bins that have not been captured since `refreshedMs`, or since word of damage.
     private final BitSet stale = new BitSet();
 
-private long capturedMs;
+    private long capturedMs;
     private long refreshedMs;
     /// The bins that have a warm standby.
     private BinSet covered = BinSet.EMPTY;
@@ -328,10 +328,10 @@ private long capturedMs;
         return hasNews;
     }
 
-/// The latest time of any input that one of its checkpoints reflects.
-long capturedMs() {
-return capturedMs;
-}
+    /// The latest time of any input that one of its checkpoints reflects.
+    long capturedMs() {
+        return capturedMs;
+    }
 
     private boolean hasNews(Holding holding) {
         Holding.Copy copy = requireNonNull(holding.copy());
@@ -379,7 +379,8 @@ return capturedMs;
                 cursor.distrustsStamps(),
                 null);
         capturedMs = Math.max(capturedMs, checkpoint.latestMs());
-return new Storing(new LedgerRecord.Published(checkpoint, partsOf(holdings)),
+        return new Storing(
+                new LedgerRecord.Published(checkpoint, partsOf(holdings)),
                 copies,
                 context.state().checkpoint(lane, id, captures),
                 outlet.binsBarrier());

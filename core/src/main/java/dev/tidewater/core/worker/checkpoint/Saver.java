@@ -48,7 +48,7 @@ public final class Saver {
     private @Nullable Storing storing;
     /// Whether its last record has yet to be read back.
     private boolean isRecording;
-private long capturedBeforeOrderMs;
+    private long capturedBeforeOrderMs;
     private long lookedMs = Long.MIN_VALUE / 2;
 
     public Saver(
@@ -80,7 +80,7 @@ private long capturedBeforeOrderMs;
             return;
         }
         runner.setSaveOrder(order);
-capturedBeforeOrderMs = checkpointer.capturedMs();
+        capturedBeforeOrderMs = checkpointer.capturedMs();
         for (Holding holding : loaded()) {
             requireNonNull(holding.copy()).dropSnapshot();
             if (order != null && holding.latestMs() >= order.timeMs() && (order.stops() || !holding.isSending())) {
