@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -145,7 +146,7 @@ public final class LoadCommand implements Callable<Integer> {
                 kafka,
                 route,
                 options.traffic(vehicles, stateBytes),
-                options.settings(cluster.kafka(), kafka, shard, rate, false));
+                options.settings(cluster.kafka().withGrowing(Set.of(route.input())), kafka, shard, rate, false));
     }
 
     private int measure(Load load, Cohorts cohorts) throws IOException, InterruptedException {
