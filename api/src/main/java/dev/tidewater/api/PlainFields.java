@@ -4,7 +4,6 @@ import com.google.protobuf.WireFormat;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 
 /// Reads a Protobuf message's fields in the order of their numbers, as any usual writer leaves them. A field that is
 /// not next reads as absent. It never throws: input that is malformed, or just unusual, is not read to its end.
@@ -81,19 +80,18 @@ final class PlainFields {
             at = LOST;
             return EMPTY;
         }
-        int count = listEnd < bytes.length ? readShort(list) : 0;
+        int count = listEnd < bytes.length ? readShort(list, kind == NumberField.Kind.SINT32 ? 1 : 0) : 0;
         while (at < listEnd) {
-            list[count++] = (int) varint();
-        }
-        if (kind == NumberField.Kind.SINT32) {
-            Arrays.setAll(list, i -> (int) NumberField.Kind.fromVarint(kind, list[i]));
+            list[count++] = (int) NumberField.Kind.fromVarint(kind, varint());
         }
         at = at == listEnd ? at : LOST;
         return list;
     }
 
     /// Fills a list as far as its varints have one or two bytes, with no branch on which. Returns how far that is.
-    private int readShort(int[] list) {
+    ///
+    /// @param signBit 1 if the numbers are zigzagged, and else 0
+    private int readShort(int[] list, int signBit) {
         int next = at;
         int count = 0;
         for (; count < list.length; count++) {
@@ -102,7 +100,8 @@ final class PlainFields {
                 break;
             }
             int more = pair >>> 7 & 1;
-            list[count] = (pair & 0x7f) | (pair >>> 1 & 0x3f80 & -more);
+            int varint = (pair & 0x7f) | (pair >>> 1 & 0x3f80 & -more);
+            list[count] = (varint >>> signBit) ^ -(varint & signBit);
             next += 1 + more;
         }
         at = next;

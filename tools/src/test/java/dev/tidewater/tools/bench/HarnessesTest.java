@@ -48,8 +48,8 @@ class HarnessesTest {
         counts.load(harness.getInputStream());
 
         assertThat(harness.waitFor()).as("%s", counts).isZero();
-        assertThat(Double.parseDouble(counts.getProperty("bytes"))).isBetween(300.0, 980.0);
-        assertThat(Double.parseDouble(counts.getProperty("lookups"))).isBetween(2.0, 2.02);
+        assertThat(Double.parseDouble(counts.getProperty("bytes"))).isBetween(300.0, 960.0);
+        assertThat(Double.parseDouble(counts.getProperty("lookups"))).isBetween(2.0, 2.005);
     }
 
     private static void compile(String experiment, Path into) throws IOException {
