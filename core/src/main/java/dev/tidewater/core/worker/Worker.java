@@ -257,18 +257,20 @@ public final class Worker implements AutoCloseable {
 
     /// If the thread is overloaded, its events soon stop being fresh, and all work shares it evenly again.
     private Scheduler.Mode mode() {
-        boolean isAllBehind = true;
-        boolean sends = false;
+        boolean isAnyBehind = false;
+        boolean bearsLongTurns = true;
+        boolean isAnyFresh = false;
         for (LaneWorker lane : lanes) {
             if (lane.stage.kind() != Stage.Kind.EXCHANGE) {
-                if (lane.cursors.sendsFreshOutput()) {
-                    return Scheduler.Mode.FRESH;
-                }
-                isAllBehind &= lane.cursors.isAllBehind();
-                sends |= lane.cursors.sendingCount() > 0;
+                isAnyBehind |= lane.cursors.isAnyBehind();
+                bearsLongTurns &= lane.cursors.bearsLongTurns();
+                isAnyFresh |= lane.cursors.sendsFreshOutput();
             }
         }
-        return sends && isAllBehind ? Scheduler.Mode.BACKLOG : Scheduler.Mode.EVEN;
+        if (isAnyBehind && bearsLongTurns) {
+            return Scheduler.Mode.BACKLOG;
+        }
+        return isAnyFresh ? Scheduler.Mode.FRESH : Scheduler.Mode.EVEN;
     }
 
     private boolean giveTurn(LaneWorker lane) {

@@ -678,6 +678,11 @@ public final class Cursor implements BinCursor, AutoCloseable {
         return hasStopped() ? Long.MAX_VALUE : timetable.nextDueMs();
     }
 
+    /// Whether it has applied all of a source's lane, which has had no event for some seconds.
+    boolean isQuiet() {
+        return stage.kind() == Stage.Kind.SOURCE && isAtEnd() && inflow.isQuiet(context.presentMs());
+    }
+
     /// Whether it is working through a backlog of input, so that a little more delay would not be noticed.
     public boolean isBehind() {
         return stage.kind() != Stage.Kind.EXCHANGE && !isAtEnd() && context.presentMs() - timeMs() >= FRESH_MS;

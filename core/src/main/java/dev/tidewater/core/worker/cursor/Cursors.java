@@ -261,10 +261,20 @@ public final class Cursors implements AutoCloseable {
         return false;
     }
 
-    /// Whether it sends output only from a backlog, or none at all.
-    public boolean isAllBehind() {
+    /// Whether it sends output from a backlog.
+    public boolean isAnyBehind() {
         for (Cursor cursor : cursors) {
-            if (!cursor.sending().isEmpty() && !cursor.isBehind()) {
+            if (!cursor.sending().isEmpty() && cursor.isBehind()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /// Whether long turns would keep none of its recent events waiting.
+    public boolean bearsLongTurns() {
+        for (Cursor cursor : cursors) {
+            if (!cursor.sending().isEmpty() && !cursor.isBehind() && !cursor.isQuiet()) {
                 return false;
             }
         }

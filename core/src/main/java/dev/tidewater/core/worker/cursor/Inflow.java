@@ -10,6 +10,7 @@ final class Inflow {
     private static final int LONGEST_GAP_MS = 4 * FLOWING_GAP_MS;
 
     private static final int SPARE_MS = 5;
+    private static final int QUIET_MS = 5_000;
 
     private double usualGapMs = LONGEST_GAP_MS;
     private long latestMs;
@@ -21,6 +22,10 @@ final class Inflow {
             latestMs = timeMs;
             arrivedMs = presentMs;
         }
+    }
+
+    boolean isQuiet(long presentMs) {
+        return presentMs - latestMs >= QUIET_MS;
     }
 
     /// Until when a later event is worth waiting for, or 0 if none is.
