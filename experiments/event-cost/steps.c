@@ -1,4 +1,6 @@
 // A JVMTI agent for x86-64 Linux that single-steps one thread, and names each instruction's inlined methods.
+// Build it with -shared -fPIC -mno-red-zone, load it with -agentpath and -XX:+DebugNonSafepoints, and have the thread
+// call steps_begin and steps_end around a few hundred events. In a virtual machine that takes minutes.
 #define _GNU_SOURCE
 #include <jvmti.h>
 #include <jvmticmlr.h>

@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /// Walks the records of a [Run] in place, and is itself the view of the current one. It allocates nothing.
 final class RecordCursor implements LogRecord {
-    /// More than [#readSmall] looks at.
-    private static final int SMALL_HEAD_BYTES = 80;
-
     private final Slice key = new Slice();
     private final Slice value = new Slice();
     private final Slice header = new Slice();
@@ -67,62 +64,6 @@ final class RecordCursor implements LogRecord {
             return false;
         }
         recordStart = recordEnd;
-        isHashed = false;
-        if (!readSmall(current)) {
-            readAny(current);
-        }
-        return true;
-    }
-
-    /// Reads a record in straight lines if its numbers have two bytes at most, and its key's length one. Returns false
-    /// for any other, which may be damaged.
-    private boolean readSmall(Run current) {
-        byte[] in = bytes;
-        int next = recordStart;
-        if (next > in.length - SMALL_HEAD_BYTES) {
-            return false;
-        }
-        int length = smallAt(in, next);
-        next += width(length);
-        int end = next + length;
-        int timeDelta = smallAt(in, ++next);
-        next += width(timeDelta);
-        int offsetDelta = smallAt(in, next);
-        next += width(offsetDelta);
-        int keyByte = in[next++];
-        int keyLength = (keyByte & 0x7f) >> 1;
-        int valueLength = smallAt(in, next + keyLength);
-        int valueAt = next + keyLength + width(valueLength);
-        if ((length | timeDelta | offsetDelta | valueLength) < 0
-                || (keyByte & 0x81) != 0
-                || valueAt + valueLength > end
-                || end > current.end) {
-            return false;
-        }
-        timestampMs = current.stampedByBroker ? current.timeMs : current.timeMs + timeDelta;
-        offset = current.baseOffset + offsetDelta;
-        key.set(in, next, keyLength);
-        value.set(in, valueAt, valueLength);
-        headersStart = valueAt + valueLength;
-        recordEnd = end;
-        return true;
-    }
-
-    /// A number from 0 to 8,191 in its shortest form, or -1 for any other.
-    private static int smallAt(byte[] in, int start) {
-        int first = in[start];
-        if ((first & 0x81) == 0) {
-            return first >> 1;
-        }
-        int second = in[start + 1];
-        return (first & 1) == 0 && second > 0 ? (first & 0x7f) >> 1 | second << 6 : -1;
-    }
-
-    private static int width(int small) {
-        return small < 64 ? 1 : 2;
-    }
-
-    private void readAny(Run current) {
         at = recordStart;
         long length = varint(current.end);
         if (length < 1 || length > current.end - at) {
@@ -136,7 +77,9 @@ final class RecordCursor implements LogRecord {
         read(key, end);
         read(value, end);
         headersStart = at;
+        isHashed = false;
         recordEnd = end;
+        return true;
     }
 
     @Override

@@ -28,7 +28,8 @@ class LongTurnsTest {
         Cursors cursors = new Cursors(rig.context, rig.outlet, rig.newRunner());
         cursors.add(rig.cursor);
         rig.hold(0, () -> false, _ -> {}).start(new Ownership(1, new Cut(0, List.of(0L, 0L, 0L), List.of(0, 0, 0))));
-        rig.append(rig.nowMs - ageMs, new byte[1]);
+        rig.append(1, new byte[1]);
+        rig.nowMs = 1 + ageMs;
 
         rig.cursor.advance(Long.MAX_VALUE, 512);
 
