@@ -119,7 +119,7 @@ public final class ManyBins {
         do {
             Thread.sleep(1000 - System.currentTimeMillis() % 1000);
             StringBuilder line = new StringBuilder("%3d %-6s %6d p99".formatted(ManagementFactory.getRuntimeMXBean().getUptime() / 1000, phase, binsLeft.getAsInt()));
-            LATENCIES.values().forEach(sink -> line.append(" %4d".formatted(sink.getIntervalHistogram().getValueAtPercentile(99))));
+            LATENCIES.values().stream().map(Recorder::getIntervalHistogram).forEach(ms -> line.append(" %4d/%-4d".formatted(ms.getValueAtPercentile(99), ms.getMaxValue())));
             LOOPS.forEach(loop -> line.append(loop.take()));
             System.out.println(line);
         } while (!isOver.getAsBoolean());

@@ -40,6 +40,8 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
     /// Starting a tenure costs about as much as so many events, and far more while that code is not compiled.
     private static final int ITEMS_PER_START = 32;
 
+    private static final long STARTING_NS = 3_000_000;
+
     /// Tenures that end together.
     private record Succession(int generation, long plannedMs) {}
 
@@ -244,6 +246,18 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
         return !due.isEmpty();
     }
 
+    /// The output of every queued bin waits, and the leader goes on to the next step once this one is released. So
+    /// starts that turn out to be quick go on for as long as other events can bear.
+    private void startMore() {
+        long untilNs = context.clock().nowNs() + STARTING_NS;
+        // A simulated clock stands still, and tells nothing of how quick they are.
+        for (long beforeNs = Long.MIN_VALUE, nowNs = untilNs - STARTING_NS;
+                !queued.isEmpty() && nowNs > beforeNs && nowNs < untilNs;
+                beforeNs = nowNs, nowNs = context.clock().nowNs()) {
+            var _ = advanceChecks(context.settings().sliceItems());
+        }
+    }
+
     private void beginHandoff(Succession succession, List<Holding> which) {
         Handoff handoff = new Handoff(context, outlet, succession.generation(), which, succession.plannedMs());
         handoffs.add(handoff);
@@ -278,6 +292,9 @@ public final class Tenures implements Cursor.Listener, AutoCloseable {
         stillness.advance();
         boolean worked = !(starts.isEmpty() && queued.isEmpty())
                 && advanceChecks(context.settings().sliceItems());
+        if (!queued.isEmpty()) {
+            startMore();
+        }
         if (!withdrawals.isIdle()) {
             withdrawals.count();
             context.scheduler().submit(Share.LOADS, withdrawals::advance);
