@@ -15,3 +15,20 @@ first-stage events. Handoffs went at a fixed 3% of a stage a second, so emptying
 | How fast may handoffs go? | A whole stage in 5 s, and a quarter of that speed at first. | 4 s with 200 ms of credit. That handed over 22 of 248 bins in the first second, before any reading, where the old rule allowed 16. |
 
 The 5 s follow from what a p99 is. If each bin pauses for P, and a stage moves in T, a share P / T of its events meets a pause. That is under 1% for pauses of up to 50 ms.
+
+## Results
+
+`bench M1 --workers 2 --rate 1000 --vehicles 1500 --state 2m --seconds 10 --linger 10ms` drains 576 bins to standbys. Old and new ran in turn on four overloaded cores, and every output was right. The new build has other work too.
+
+| | Drain, s | Scores' p99, steady → in the move |
+|---|---|---|
+| Five pacers | 18.5, 18.9, 18.7 | 158 → 260, 221 → 272, 228 → 166 |
+| The budget | 4.8, 6.3, 7.3 | 219 → 181, 150 → 194, 195 → 283 |
+
+Those latencies mean little. P1, M1 and M2 have not been timed with the budget on a quiet machine. M3 is in [its own entry](moving-many-bins.md).
+
+## What failed
+
+- **The first version took 19.9 and 19.0 s for that drain.** Alerts come once or twice a second, so their p99 was a single record's latency, and chance kept the pace at its floor. A sink now gives a reading only for 20 records or more.
+- **It also saw closings where there were none.** Two batches of a backlog passed for a closing with a period of under a second, which was never forgotten and took a third of the time.
+- **It is still too timid where one step alone shows.** A step of 1,000 bins raises its second's p99, and going slowly does not help that. The pace then stays low until two readings at the floor have raised the bar.
