@@ -100,12 +100,19 @@ public final class HeldOutput {
     /// The same for output that was skipped, which counts as missing only once the tenure has started.
     private long skippedThrough = Offsets.BEFORE_ALL;
 
+    /// How many of a channel's records the marks show to be acknowledged.
+    private IntToLongFunction marked = _ -> 0;
+
     public HeldOutput(Budget budget) {
         this.budget = budget;
     }
 
     @SuppressWarnings("JdkObsolete") // It is a queue that is also a list, and most have one chunk.
     public void add(Output output) {
+        if (chunks.isEmpty() && output.ordinal < marked.applyAsLong(output.channel)) {
+            pass(output); // A copy that trails its owner's marks has nothing to keep.
+            return;
+        }
         if (last == null || last.bytes.length() >= CHUNK_BYTES - 256) {
             chunks = chunks.isEmpty() ? new LinkedList<>() : chunks;
             last = new Chunk();
@@ -147,10 +154,11 @@ public final class HeldOutput {
         }
     }
 
-    /// Drops what a mark shows to be acknowledged.
+    /// Drops what a mark shows to be acknowledged, and keeps no more of that.
     ///
     /// @param acknowledged gives the count of a channel's records
     public void dropMarked(IntToLongFunction acknowledged) {
+        marked = acknowledged;
         while (!chunks.isEmpty() && chunks.getFirst().isCoveredBy(acknowledged)) {
             dropFirst();
         }
@@ -164,6 +172,7 @@ public final class HeldOutput {
 
     /// Forgets everything, for a bin that starts again from a checkpoint.
     public void reset() {
+        marked = _ -> 0;
         dropBefore(Long.MAX_VALUE);
         missingThrough = Offsets.BEFORE_ALL;
         skippedThrough = Offsets.BEFORE_ALL;
