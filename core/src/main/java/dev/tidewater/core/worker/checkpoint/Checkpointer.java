@@ -145,7 +145,7 @@ public final class Checkpointer {
             when sinkEnds.isDone() -> {
                 if (!hasCapturable(cursor) || sinkEnds.isCompletedExceptionally()) {
                     phase = rest();
-                } else if (cursor.isSettled()) {
+                } else if (cursor.canBeStored()) {
                     Activity before = context.account().turnTo(Activity.CHECKPOINTS);
                     Holding first = neediest(cursor, cursor.sending(), _ -> true);
                     phase = first == null ? rest() : capture(cursor, first, sinkEnds.resultNow());

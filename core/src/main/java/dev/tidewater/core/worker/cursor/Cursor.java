@@ -633,10 +633,14 @@ public final class Cursor implements BinCursor, AutoCloseable {
     @Override
     public boolean isSettled() {
         return !owesCopies()
-                && !timetable.isMidMillisecond()
                 && !isMidRecord
                 && frontierMs() == timeMs()
                 && position > dispatcher.appliedThrough();
+    }
+
+    /// Whether a checkpoint can say where it stands. None can between the timers and the records of an exchange's time.
+    public boolean canBeStored() {
+        return isSettled() && !timetable.isMidMillisecond();
     }
 
     boolean isInExchange() {
