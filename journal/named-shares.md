@@ -27,3 +27,20 @@ With equal turns, a closing shared its millisecond with every follower, and an a
 
 `DemotionTest` failed at first, with a wait of 101 ms where it allows 100. Its events take 1 ms each, so a new standby's turn of 64 items held the thread for 50 ms. The old turn of 32 items had held it for 32.
 We first sized each turn by the last one. That failed too, because cheap turns come just before a catch-up. A turn now reads the clock after its first, second, fourth item and so on, and ends with its share's slice.
+
+## P1
+
+Old and new took turns on a 32-core machine that ran nothing else, with new seeds. Figures are p99 in ms. Every run that ended had right output.
+
+| | Six classes (363d24f1) | One scheduler (e68e1655) |
+|---|---|---|
+| Seconds that the cores waited for the host | 54, 3, 6 | 57, 8, 1 |
+| Scores, steady | 77.8, 21.2, 23.3 | none, 21.5, 21.4 |
+| Scores in the move alone | 76.3, 26.8, 32.6 | none, 34.6, 25.5 |
+| Alerts | 125, 53, 65 | none, 59, 54 |
+| Vehicles' windows | 2,245, 803, 1,221 | none, 807, 934 |
+| Fleets' windows | 3,998, 1,196, 1,753 | none, 1,163, 1,147 |
+| The drain, s | 10.2, 9.3, 6.8 | none, 5.5, 8.8 |
+
+The first run of the new build was stopped after 300 s, and left no output. We do not know why. The old build had needed 229 s on that busy host, where quiet runs take 180.
+The other runs show neither a gain nor a loss. A backlog was not timed.

@@ -1,5 +1,7 @@
 package dev.tidewater.core.coordinator.frontier;
 
+import dev.tidewater.api.graph.OwnTimers;
+import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.bridge.Ferry;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.log.Appender;
@@ -66,6 +68,9 @@ final class ExchangeFrontier {
     private final ExchangeBoard board;
     private final Signer signer;
     private final boolean mayReplayHistory;
+    /// Whether it is an exchange with timers, as far as the layout's version of the job shows.
+    private final boolean hasTimers;
+
 
     /// Whether the lanes have their frontiers from a former layout, until this one takes over.
     private final boolean isShared;
@@ -108,6 +113,11 @@ final class ExchangeFrontier {
         this.signer = signer;
         this.isShared = stage.kind() == Stage.Kind.SOURCE && layout.spec().resizing() != null;
         this.mayReplayHistory = layout.stages().stream().anyMatch(layout::hasSourceTime);
+        this.hasTimers = stage.kind() == Stage.Kind.EXCHANGE
+                && layout.graph().nodes().stream()
+                        .anyMatch(node -> node instanceof Node.Keyed keyed
+                                && layout.stageOf(node.id()) == stage.index()
+                                && OwnTimers.hasOnTimer(keyed.function()));
         this.lanes = IntStream.range(0, stage.lanes())
                 .mapToObj(lane -> log.appender(stage.partition(lane)))
                 .toList();
@@ -230,7 +240,7 @@ final class ExchangeFrontier {
     /// A frontier stands at a time for as long as the senders' timers of that time fire. The exchange's own timers need
     /// not wait for those. Returns whether it has told the lanes so.
     private boolean hurryTimers(long reportIntervalMs, long wallMs) {
-        if (stage.kind() != Stage.Kind.EXCHANGE
+        if (!hasTimers
                 || mayReplayHistory
                 || wallMs - movedMs < FLOWING_APPEND_MS + reportIntervalMs
                 || frontierMs - hurriedMs < IDLE_APPEND_MS

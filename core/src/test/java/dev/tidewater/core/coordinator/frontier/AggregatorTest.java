@@ -1,5 +1,13 @@
 package dev.tidewater.core.coordinator.frontier;
 
+import dev.tidewater.api.Aggregate;
+import dev.tidewater.api.Windows;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Params;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.coordinator.Fixtures;
@@ -23,9 +31,23 @@ class AggregatorTest {
     private static final LaneId FIRST = new LaneId(0, 0);
     private static final LaneId SECOND = new LaneId(0, 1);
 
+    /// Only the first has timers.
+    private record TwoExchanges(String name) implements Job {
+        @Override
+        public void define(Flow flow, Params params) {
+            Codec<String> text = Codecs.strings();
+            flow.source("in", text, text)
+                    .keyBy("x1", value -> value, text, text)
+                    .window("count", Windows.tumbling(Duration.ofMillis(50)), Aggregate.count())
+                    .map(String::valueOf)
+                    .keyBy("x2", value -> value, text, text)
+                    .sink("out", text);
+        }
+    }
+
     private final Fixtures.HandClock clock = new Fixtures.HandClock();
     private final MemoryLog.Topics topics = new MemoryLog.Topics();
-    private final Layout layout = Fixtures.layout(2, 8, 2);
+    private final Layout layout = new Layout(Flow.graphOf(new TwoExchanges("job"), Map.of()), Fixtures.layout(2, 8, 2).spec());
     private final ExchangeBoard board = new ExchangeBoard();
     private final MemoryLog log = new MemoryLog(topics, 1, clock);
     private final Aggregator aggregator = new Aggregator(layout, board, log, clock);
