@@ -60,7 +60,9 @@ row. *Correctness* marks a choice that was made for right results and not for sp
 | [A later stage's busiest key](combining.md) | Totals by nested blocks of bins, against dense batches | With 4 million vehicles, its thread spent 8 to 11 ms on a closing against 624 to 859. P1's fleet windows came no earlier. |
 | [Totals that are right under any grouping](measures.md) | Named integer measures that the engine stores, against a job's own record or codec | The fleet job sends totals again, with the same outputs and stored windows. |
 | [What a closing waits for](closing-in-one-loop.md) | One step for a table, a whole slice, and a burst window by the burst's size | A row costs about 15% less, and adding it up 25% less. The step was only a tenth of it. |
-| [Named shares](named-shares.md) | One scheduler serves seven kinds of work in order, and gives each at least a tenth of the thread. |
+| [Named shares](named-shares.md) | One scheduler serves eight kinds of work in order, and gives each at least a tenth of the thread. |
+| [Drafts of windows](drafts.md) | A closing costs half as much once its results are worked out in the grace. Later stages no longer wait for it. |
+| [Trailing standbys](trailing-standbys.md) | Keeping output cost more than making it, so a standby that trails keeps none. |
 | [A job's own crowd of timers](crowds-of-timers.md) | `fromEvents`, and detours that go on with fresh records | Scores' p99 was 6 to 8 ms against 283 to 357, but mostly worse on a nearly full thread. With cold keys, 4 to 11 against 291 to 1,695. |
 | [The cheapest synced log](synced-log.md) | Our brokers sync one file for each append | At half of L2, p99 was 30 to 44 ms against 45 to 157. The whole case still missed 50 on eight cores. |
 | [Fewer requests and wake-ups](requests.md) | Latency: rarer fetches are only a setting | The change that was kept saved no requests. The setting and rarer frontiers saved a fifth, for 2 to 11 ms at p99. |

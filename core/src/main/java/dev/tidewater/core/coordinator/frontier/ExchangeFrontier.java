@@ -1,7 +1,7 @@
 package dev.tidewater.core.coordinator.frontier;
 
-import dev.tidewater.api.graph.OwnTimers;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.api.graph.OwnTimers;
 import dev.tidewater.core.bridge.Ferry;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.log.Appender;
@@ -70,7 +70,6 @@ final class ExchangeFrontier {
     private final boolean mayReplayHistory;
     /// Whether it is an exchange with timers, as far as the layout's version of the job shows.
     private final boolean hasTimers;
-
 
     /// Whether the lanes have their frontiers from a former layout, until this one takes over.
     private final boolean isShared;

@@ -632,10 +632,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
 
     @Override
     public boolean isSettled() {
-        return !owesCopies()
-                && !isMidRecord
-                && frontierMs() == timeMs()
-                && position > dispatcher.appliedThrough();
+        return !owesCopies() && !isMidRecord && frontierMs() == timeMs() && position > dispatcher.appliedThrough();
     }
 
     /// Whether a checkpoint can say where it stands. None can between the timers and the records of an exchange's time.

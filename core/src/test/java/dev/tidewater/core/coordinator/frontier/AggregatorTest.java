@@ -1,15 +1,14 @@
 package dev.tidewater.core.coordinator.frontier;
 
-import dev.tidewater.api.Aggregate;
-import dev.tidewater.api.Windows;
-import dev.tidewater.api.Codecs;
-import dev.tidewater.api.Codec;
-import dev.tidewater.api.Params;
-import dev.tidewater.api.Flow;
-import dev.tidewater.api.Job;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.Aggregate;
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Params;
+import dev.tidewater.api.Windows;
 import dev.tidewater.core.coordinator.Fixtures;
 import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.message.WorkerMessage;
@@ -19,6 +18,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Signer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +47,9 @@ class AggregatorTest {
 
     private final Fixtures.HandClock clock = new Fixtures.HandClock();
     private final MemoryLog.Topics topics = new MemoryLog.Topics();
-    private final Layout layout = new Layout(Flow.graphOf(new TwoExchanges("job"), Map.of()), Fixtures.layout(2, 8, 2).spec());
+    private final Layout layout = new Layout(
+            Flow.graphOf(new TwoExchanges("job"), Map.of()),
+            Fixtures.layout(2, 8, 2).spec());
     private final ExchangeBoard board = new ExchangeBoard();
     private final MemoryLog log = new MemoryLog(topics, 1, clock);
     private final Aggregator aggregator = new Aggregator(layout, board, log, clock);
