@@ -9,6 +9,7 @@ import dev.tidewater.api.Partitioning;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node.Source;
 import dev.tidewater.api.graph.Rules;
+import dev.tidewater.api.graph.Wiring;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.log.Partition;
@@ -108,11 +109,25 @@ public final class Restoring {
         this.dice = new Dice(~scenario.seed());
         this.answers = new SuccessorsAnswerAsOne(graph);
         Layout first = new Layout(
-                graph,
+                resizes && scenario.seed() % 3 == 1 ? grown(graph) : graph,
                 drawSpec(
                         traffic.layout().spec().lanes(), traffic.layout().spec().startOffsets()));
         this.world = World.of(first, scenario.setup().withRealState(), scheduler, dice.split());
         this.partitions = first.spec().lanes();
+    }
+
+    /// The same job, as if an upgrade had added its sinks and its later stages.
+    private static Graph grown(Graph graph) {
+        return graph.within(new Wiring(graph.wiring().stages().stream()
+                .map(stage -> new Wiring.Stage(
+                        stage.kind(),
+                        stage.name(),
+                        stage.feeders(),
+                        stage.sinks().stream()
+                                .map(sink -> new Wiring.Sink(sink.topic(), 1, sink.compacted()))
+                                .toList(),
+                        stage.kind() == Wiring.Kind.EXCHANGE ? 1 : 0))
+                .toList()));
     }
 
     public static boolean isFor(long seed) {

@@ -9,8 +9,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 class ResizingTest {
-    /// They have one lane that becomes several, a source that declares Java's partitioner, whole records, and a restore
-    /// between two resizes.
+    /// They have one lane that becomes several, a source that declares Java's partitioner, whole records, a restore
+    /// between two resizes, and stages that an upgrade has added.
     @ParameterizedTest
     @ValueSource(longs = {46, 996, 546, 846})
     void theLayoutsTogetherSendWhatASingleRunWouldAndKeysKeepTheirPartitions(long seed) {

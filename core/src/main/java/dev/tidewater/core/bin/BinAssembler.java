@@ -97,6 +97,7 @@ public final class BinAssembler {
     public synchronized byte[] extraOf(int bin) {
         ByteWriter out = new ByteWriter();
         List<Agenda.Page> index = pages.getOrDefault(bin, List.of());
+        StoredBin.writeChannelCount(out, stage);
         StoredBin.writeUnused(
                 out, stage.channels().size(), forwarded.getOrDefault(bin / stage.binsPerLane(), Map.of()));
         Agenda.writePages(out, index.size(), index);

@@ -9,6 +9,7 @@ import dev.tidewater.api.graph.Rules;
 import dev.tidewater.api.graph.Wiring;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.resize.Resizing;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -72,6 +73,7 @@ public final class Layout {
                 .mapToObj(each -> channelsOf(index, each))
                 .distinct()
                 .toList();
+        Resizing resizing = spec.resizing();
         return new Stage(
                 index,
                 Stage.Kind.valueOf(wired.kind().name()),
@@ -82,7 +84,7 @@ public final class Layout {
                 sinkPartitions,
                 channels.getLast(),
                 channels.subList(0, channels.size() - 1),
-                wired.since() > 0);
+                wired.since() > 0 && (resizing == null || !resizing.places().containsKey(index)));
     }
 
     /// A stage's channels as of a revision. New sinks follow the old ones, and new exchanges follow all else.
