@@ -1,6 +1,6 @@
 package dev.tidewater.core.coordinator.placement;
 
-import static java.util.stream.Collectors.toSet;
+import static java.util.stream.Collectors.groupingBy;
 
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.membership.LaneShare;
@@ -11,7 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /// The writers that had room for standbys at one moment. A question about one owner looks at only a few of them.
@@ -20,23 +20,13 @@ final class StandbyCandidates {
     record Tier(Site.Distance least, int standbys) {}
 
     private final Map<Member, Integer> heldBins = new HashMap<>();
-    private final List<Member> emptiestFirst;
-    private final Set<Site> racks;
-    private final List<String> twoMachines;
+    /// Each rack's writers, with the emptiest first.
+    private final Map<Site, List<Member>> racks;
 
     StandbyCandidates(List<Member> writers) {
         writers.forEach(writer -> heldBins.put(writer, writer.count(LaneShare::pinned)));
-        emptiestFirst = writers.stream()
-                .sorted(Comparator.comparingInt(writer -> heldBins.getOrDefault(writer, 0)))
-                .toList();
-        racks = writers.stream()
-                .map(writer -> new Site(writer.heartbeat().site().rack(), ""))
-                .collect(toSet());
-        twoMachines = writers.stream()
-                .map(writer -> writer.heartbeat().site().machine())
-                .distinct()
-                .limit(2)
-                .toList();
+        racks = writers.stream().sorted(Comparator.comparingInt(writer -> heldBins.getOrDefault(writer, 0)))
+ .collect(groupingBy(writer -> new Site(writer.heartbeat().site().rack(), "")));
     }
 
     /// The farthest come first. A nearer tier is there only if the farther ones have too few workers.
@@ -44,7 +34,7 @@ final class StandbyCandidates {
         List<Tier> tiers = new ArrayList<>();
         int found = 0;
         for (Site.Distance least : List.of(Site.Distance.values()).reversed()) {
-            int workers = (int) farFrom(owner, least)
+            int workers = (int) farFrom(owner, least, Integer.MAX_VALUE, _ -> true)
                     .map(Member::worker)
                     .distinct()
                     .limit(standbys)
@@ -59,28 +49,21 @@ final class StandbyCandidates {
         return tiers;
     }
 
-    /// Those of a tier that read the lane already, and a number of the emptiest others, by worker and thread.
+    /// Those of a tier that read the lane already, and some of the emptiest others of each rack, by worker and thread.
     List<Member> shortlist(Lane lane, Member owner, Tier tier, int others) {
         return Stream.concat(
                         lane.holders().stream()
                                 .filter(reader -> heldBins.containsKey(reader) && isFar(owner, reader, tier.least())),
-                        farFrom(owner, tier.least())
-                                .filter(writer -> !writer.holdings().containsKey(lane.id()))
-                                .limit(others))
+                        farFrom(owner, tier.least(), others, writer -> !writer.holdings().containsKey(lane.id())))
                 .sorted(Comparator.comparing(Member::slot))
                 .toList();
     }
 
-    private Stream<Member> farFrom(Member owner, Site.Distance least) {
+    private Stream<Member> farFrom(Member owner, Site.Distance least, int mostPerRack, Predicate<Member> isWanted) {
         Site site = owner.heartbeat().site();
-        boolean mayHaveAny = switch (least) {
-            case RACK -> racks.stream().anyMatch(rack -> site.distanceTo(rack) == least);
-            case MACHINE ->
-                racks.stream().anyMatch(rack -> !rack.rack().equals(site.rack()))
-                        || !twoMachines.equals(List.of(site.machine()));
-            case PROCESS -> true;
-        };
-        return mayHaveAny ? emptiestFirst.stream().filter(writer -> isFar(owner, writer, least)) : Stream.empty();
+        return racks.entrySet().stream()
+                .filter(rack -> least != Site.Distance.RACK || site.distanceTo(rack.getKey()) == least)
+                .flatMap(rack -> rack.getValue().stream().filter(writer -> isFar(owner, writer, least)).filter(isWanted).limit(mostPerRack));
     }
 
     private static boolean isFar(Member owner, Member other, Site.Distance least) {
