@@ -55,6 +55,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             GoOnWithoutCommand.class,
             PlacePartitionsCommand.class,
             ZoneRulesCommand.class,
+            DeleteCommand.class,
             OwnersCommand.class,
             MovesCommand.class,
             KeyCommand.class,

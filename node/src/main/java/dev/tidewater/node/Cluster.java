@@ -82,7 +82,7 @@ public final class Cluster {
     }
 
     /// How to reach Kafka before the job has been found there.
-    KafkaConfig connection() {
+    public KafkaConfig connection() {
         return withDescription().kafka();
     }
 

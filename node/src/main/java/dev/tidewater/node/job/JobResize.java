@@ -70,7 +70,8 @@ public record JobResize(Cluster cluster, Topics topics) {
         setup.checkGrowth(sourcesOf(next));
         TopicClaims.checkAdded(topics, next, added);
         setup.create(added, cluster.job().durability());
-        all.keySet().removeAll(ownTopicsOf(cluster.job().spec().incarnation()));
+        all.keySet()
+                .removeAll(ownTopicsOf(cluster.layout(), cluster.job().spec().incarnation()));
         added.forEach(topic -> all.put(topic.name(), topics.identify(topic.name())));
         sourcesOf(next)
                 .forEach(source -> all.computeIfPresent(
@@ -85,9 +86,9 @@ public record JobResize(Cluster cluster, Topics topics) {
     }
 
     /// Those that no other incarnation uses.
-    private List<String> ownTopicsOf(int incarnation) {
-        int ending = cluster.job().spec().ownTopic("").length();
-        return cluster.layout().topics().stream()
+    static List<String> ownTopicsOf(Layout layout, int incarnation) {
+        int ending = layout.spec().ownTopic("").length();
+        return layout.topics().stream()
                 .filter(topic -> Set.of(Topic.Use.LEDGER, Topic.Use.PULSE, Topic.Use.EXCHANGE)
                         .contains(topic.use()))
                 .map(topic ->
@@ -95,7 +96,7 @@ public record JobResize(Cluster cluster, Topics topics) {
                 .toList();
     }
 
-    private static int incarnationAfter(JobRecord job) {
+    static int incarnationAfter(JobRecord job) {
         return job.ofSuccessor().map(next -> next.spec().incarnation()).orElse(0);
     }
 
@@ -150,7 +151,7 @@ public record JobResize(Cluster cluster, Topics topics) {
         }
         removeSavepoint(incarnation);
         new TopicSetup(topics)
-                .delete(ownTopicsOf(incarnation).stream()
+                .delete(ownTopicsOf(cluster.layout(), incarnation).stream()
                         .filter(topics.names()::contains)
                         .toList());
     }

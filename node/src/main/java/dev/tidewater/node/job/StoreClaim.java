@@ -8,7 +8,7 @@ import java.util.UUID;
 
 /// An empty file in the store, named by the job's id. Two jobs in one store would collect each other's checkpoints.
 final class StoreClaim {
-    private static final String FOLDER = "job";
+    static final String FOLDER = "job";
     private static final String PROBE = "probe";
     /// Like any temporary file, a bid is no claim.
     private static final String BID = ".bid.tmp";

@@ -148,7 +148,7 @@ final class TopicClaims {
         }
     }
 
-    private static boolean isForProducers(Layout layout, String topic) {
+    static boolean isForProducers(Layout layout, String topic) {
         return layout.graph().nodes().stream()
                 .anyMatch(node -> node instanceof Node.Source source
                         && source.bridgedTopic() == null

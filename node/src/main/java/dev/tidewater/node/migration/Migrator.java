@@ -11,36 +11,30 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Migration;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.worker.TrialReplay;
 import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.KafkaLog;
 import dev.tidewater.kafka.SourceLimits;
 import dev.tidewater.kafka.TopicSetup;
 import dev.tidewater.kafka.Topics;
-import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.job.JobRecord;
+import dev.tidewater.node.job.JobWrites;
 import dev.tidewater.node.job.MigrationGate;
 import dev.tidewater.node.job.OldJob;
 import dev.tidewater.node.job.StoredLedgers;
 import dev.tidewater.state.store.CheckpointStore;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /// One run of `tidewater migrate`. All checks come before the first write, and again behind the fences. The amendment
 /// of the job's record comes last, so a run that was cut short is simply given again.
 public final class Migrator {
-    /// A leader's pulse shows within this time.
-    private static final Duration QUIET = Duration.ofSeconds(2);
-
     /// No logical time is further ahead of a broker's clock.
     private static final long MOST_AHEAD_MS = 5 * Log.SKEW_MS;
 
@@ -101,11 +95,10 @@ public final class Migrator {
         }
         progress.accept("The job will keep the time zone %s and the locale %s."
                 .formatted(environment.zone(), environment.formatLocale().toLanguageTag()));
-        List<List<Long>> ends = endsOfOutput();
-        Waits.sleep(QUIET);
-        demandStopped(ends);
+        JobWrites writes = new JobWrites(topics, layout);
+        writes.demandStopped();
         Migration planned = check();
-        demandStopped(ends);
+        writes.demandNone();
         if (request.isDryRun()) {
             progress.accept("The job '%s' can be migrated. Nothing has changed.".formatted(job.name()));
             return job;
@@ -143,24 +136,6 @@ public final class Migrator {
                     "A check has failed after the earlier releases were shut out, so they can no longer run the job."
                             + " No data is lost, and `migrate` can be given again. " + e.getMessage(),
                     e);
-        }
-    }
-
-    /// Of all topics that only the job's nodes write to.
-    private List<List<Long>> endsOfOutput() {
-        return Stream.concat(
-                        layout.topics().stream()
-                                .filter(topic -> topic.use() != Topic.Use.SOURCE)
-                                .map(Topic::name),
-                        layout.stages().stream().filter(layout::hasSourceTime).map(Stage::topic))
-                .map(topics::endOffsets)
-                .toList();
-    }
-
-    private void demandStopped(List<List<Long>> endsBefore) {
-        if (!endsOfOutput().equals(endsBefore)) {
-            throw new UserError(
-                    "The job '%s' is running. Stop all of its workers and coordinators first.".formatted(job.name()));
         }
     }
 

@@ -57,6 +57,11 @@ public interface CheckpointStore extends AutoCloseable {
     /// The names in a folder, which need not exist.
     List<String> list(String folder) throws IOException;
 
+    /// The names of all folders. A view of part of a store does not give them.
+    default List<String> folders() throws IOException {
+        throw new UnsupportedOperationException(this + " cannot list its folders");
+    }
+
     /// Does nothing if the file is gone.
     void delete(String folder, String name) throws IOException;
 

@@ -96,6 +96,13 @@ final class DirectoryStore implements CheckpointStore {
     }
 
     @Override
+    public List<String> folders() throws IOException {
+        return list("").stream()
+                .filter(name -> Files.isDirectory(root.resolve(name)))
+                .toList();
+    }
+
+    @Override
     public void delete(String folder, String name) throws IOException {
         Files.deleteIfExists(root.resolve(folder).resolve(name));
     }

@@ -210,6 +210,18 @@ final class S3Store implements CheckpointStore {
     }
 
     @Override
+    public List<String> folders() throws IOException {
+        return call(() -> client
+                .listObjectsV2Paginator(
+                        request -> request.bucket(bucket).prefix(prefix).delimiter("/"))
+                .commonPrefixes()
+                .stream()
+                .map(each ->
+                        each.prefix().substring(prefix.length(), each.prefix().length() - 1))
+                .toList());
+    }
+
+    @Override
     public void delete(String folder, String name) throws IOException {
         call(() -> client.deleteObject(request -> request.bucket(bucket).key(key(folder, name))));
     }

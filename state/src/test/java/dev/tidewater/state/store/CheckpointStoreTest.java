@@ -119,6 +119,7 @@ class CheckpointStoreTest {
                 .hasMessageContaining("corrupt");
         assertThat(store.list("lane")).containsExactly("one", "two");
         assertThat(store.get("lane", "one")).isEqualTo(bytes);
+        assertThat(store.folders()).contains("lane", "lane2").doesNotContain("tidewater-store");
 
         byte[] part = new byte[10];
         store.read("lane", "one", 90, part, 10);

@@ -25,8 +25,9 @@ final class StandbyCandidates {
 
     StandbyCandidates(List<Member> writers) {
         writers.forEach(writer -> heldBins.put(writer, writer.count(LaneShare::pinned)));
-        racks = writers.stream().sorted(Comparator.comparingInt(writer -> heldBins.getOrDefault(writer, 0)))
- .collect(groupingBy(writer -> new Site(writer.heartbeat().site().rack(), "")));
+        racks = writers.stream()
+                .sorted(Comparator.comparingInt(writer -> heldBins.getOrDefault(writer, 0)))
+                .collect(groupingBy(writer -> new Site(writer.heartbeat().site().rack(), "")));
     }
 
     /// The farthest come first. A nearer tier is there only if the farther ones have too few workers.
@@ -54,7 +55,11 @@ final class StandbyCandidates {
         return Stream.concat(
                         lane.holders().stream()
                                 .filter(reader -> heldBins.containsKey(reader) && isFar(owner, reader, tier.least())),
-                        farFrom(owner, tier.least(), others, writer -> !writer.holdings().containsKey(lane.id())))
+                        farFrom(
+                                owner,
+                                tier.least(),
+                                others,
+                                writer -> !writer.holdings().containsKey(lane.id())))
                 .sorted(Comparator.comparing(Member::slot))
                 .toList();
     }
@@ -63,7 +68,10 @@ final class StandbyCandidates {
         Site site = owner.heartbeat().site();
         return racks.entrySet().stream()
                 .filter(rack -> least != Site.Distance.RACK || site.distanceTo(rack.getKey()) == least)
-                .flatMap(rack -> rack.getValue().stream().filter(writer -> isFar(owner, writer, least)).filter(isWanted).limit(mostPerRack));
+                .flatMap(rack -> rack.getValue().stream()
+                        .filter(writer -> isFar(owner, writer, least))
+                        .filter(isWanted)
+                        .limit(mostPerRack));
     }
 
     private static boolean isFar(Member owner, Member other, Site.Distance least) {

@@ -1,0 +1,92 @@
+package dev.tidewater.node.job;
+
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Topic;
+import dev.tidewater.kafka.FenceSelfTest;
+import dev.tidewater.kafka.TopicSetup;
+import dev.tidewater.kafka.Topics;
+import dev.tidewater.node.config.UserError;
+import dev.tidewater.state.store.CheckpointStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// Removes a job that is down. The record goes last, so a deletion that was cut short is simply run again.
+public final class JobDeletion {
+    /// Only these folders are emptied, since a user may keep other things beside them. Resizes add the numbers.
+    private static final Pattern FOLDERS = Pattern.compile("(lane-\\d+-\\d+|logbook)(\\.\\d+)?|resize-\\d+-.+"
+            + "|amendments|brokers|extensions|home|restore|retention|versions");
+
+    private final Topics kafka;
+    private final JobRecord job;
+    private final Layout layout;
+    private final Set<Topic.Use> usersToo;
+    private final @Nullable String store;
+
+    /// @param kafka must not be bound to the job, since some of its topics may be gone
+    /// @param usersToo whether the sources or the sinks go as well
+    /// @param store null to leave it alone
+    public JobDeletion(Topics kafka, JobRecord job, Layout layout, Set<Topic.Use> usersToo, @Nullable String store) {
+        this.kafka = kafka;
+        this.job = job;
+        this.layout = layout;
+        this.usersToo = usersToo;
+        this.store = store;
+    }
+
+    /// The topics that are to go, ending with the record's. One that somebody has made anew is no longer the job's.
+    public List<String> topics() {
+        Stream<String> recorded = layout.topics().stream()
+                .filter(topic -> !isUsers(topic) || usersToo.contains(topic.use()))
+                .map(Topic::name)
+                .filter(kafka::exists)
+                .filter(name -> Optional.ofNullable(job.topics().get(name))
+                        .filter(known -> known.id().equals(kafka.identify(name).id()))
+                        .isPresent());
+        Stream<String> leftByResizes = IntStream.rangeClosed(
+                        1, Math.max(job.spec().incarnation() + 1, JobResize.incarnationAfter(job)))
+                .boxed()
+                .flatMap(incarnation -> JobResize.ownTopicsOf(layout, incarnation).stream())
+                .filter(name -> !job.topics().containsKey(name) && kafka.exists(name));
+        return Stream.concat(
+                        Stream.concat(recorded, leftByResizes),
+                        Stream.of(FenceSelfTest.topic(job.name()), job.name() + ".job")
+                                .filter(kafka::exists))
+                .toList();
+    }
+
+    private boolean isUsers(Topic topic) {
+        return topic.use() == Topic.Use.SINK || TopicClaims.isForProducers(layout, topic.name());
+    }
+
+    public void run() {
+        new JobWrites(kafka, layout).demandStopped();
+        List<String> topics = topics();
+        try (CheckpointStore files = store == null ? null : CheckpointStore.attach(store)) {
+            boolean isOwn = files != null && files.list(StoreClaim.FOLDER).contains(job.id());
+            new TopicSetup(kafka).delete(topics.subList(0, topics.size() - 1));
+            if (files != null && isOwn) {
+                for (String folder : Stream.concat(
+                                files.folders().stream().filter(FOLDERS.asMatchPredicate()),
+                                Stream.of(StoreClaim.FOLDER))
+                        .toList()) {
+                    files.deleteAll(folder, files.list(folder));
+                }
+            }
+            new TopicSetup(kafka).delete(List.of(topics.getLast()));
+            if (files != null) {
+                files.removeIfEmpty();
+            }
+        } catch (IOException e) {
+            throw new UserError(
+                    "Cannot empty the store %s: %s. Give the command again, with --keep-store if it is lost for good."
+                            .formatted(store, e.getMessage()),
+                    e);
+        }
+    }
+}
