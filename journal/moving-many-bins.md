@@ -31,7 +31,8 @@ A handoff costs about 12 µs for each bin on either side.
 | 10 | 54 | 25.7 → 32.3 | 660 | 1,016 | Right |
 
 Alerts' p99 rose 14 and 18 times in the checked runs. No worker's own samples had a p99 over 86 ms, so the long waits were those of bins that were changing hands. We infer that they queued for their tenures to start.
-The last change is meant for that, and **has not been timed at full size.** With it the harness, at half the load, had a longest wait of 291 ms in the first second and under 110 ms from the third on.
+The last change is meant for that, and **has not been timed at full size.**
+The harness does not confirm the inference. At half the load it had no such waits without the change: the longest was 184 ms, in a drain of 21 s. With it, on a far busier machine, the longest was 291 ms in over 32 s.
 
 ## What is left
 
