@@ -2,6 +2,7 @@ package dev.tidewater.api;
 
 import dev.tidewater.api.graph.ProvenMerge;
 import dev.tidewater.api.graph.Rules;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
@@ -60,6 +61,16 @@ public record Aggregate<V, A>(
         return new Aggregate<>(codec, value -> value, combine);
     }
 
+    /// Lists the `count` greatest values, the greatest first. Of two that tie, the one that came earlier goes first.
+    public static <V> Aggregate<V, List<V>> top(int count, Comparator<? super V> order, Codec<V> codec) {
+        return top(count, order, _ -> new Object(), codec);
+    }
+
+    /// The same, but lists only the greatest of the values whose ids are `equals`.
+    public static <V> Aggregate<V, List<V>> top(int count, Comparator<? super V> order, Function<V, ?> id, Codec<V> codec) {
+        return new Ranking<>(count, order, id).aggregate(codec);
+    }
+
     /// Makes a total of each value, and merges that into the window's. The merge may change and return either total.
     public static <V, A> Aggregate<V, A> merging(Codec<A> codec, Function<V, A> totalOf, BinaryOperator<A> merge) {
         // A total may be the value itself, which goes on to other windows and readers, and the merge may change it.
@@ -68,8 +79,8 @@ public record Aggregate<V, A>(
         return new Aggregate<>(codec, totalOf, (total, value) -> merge.apply(total, apart.apply(value)), merge);
     }
 
-    /// Changes no result, and workers no longer send totals for a job's own merge. It still reads those that
-    /// Tidewater 0.3.0 has sent.
+    /// Lets two sessions become one, in [KeyedStream#sessionsByOwnTime]. It also reads the totals that workers of
+    /// Tidewater 0.3.0 have sent.
     ///
     /// @param both gives the total of two totals' values, and may change and return either
     public Aggregate<V, A> withMerge(BinaryOperator<A> both) {

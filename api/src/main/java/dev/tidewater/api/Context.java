@@ -1,5 +1,6 @@
 package dev.tidewater.api;
 
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /// The key in hand, with its state, timers and output. Valid only during the call that it is passed to.
@@ -18,6 +19,25 @@ public interface Context<K, O> {
     /// tag again changes nothing. A key's timers for one time fire in order of their tags.
     void setTimer(long timeMs, long tag);
 
+    /// Sets a timer that can be moved or cancelled. A key has one timeout for each tag, so this replaces any earlier
+    /// one. The function must list [Timeouts#STATE] in its states. A key's timeouts for one time fire in order of their
+    /// tags, before its other timers.
+    ///
+    /// @param tag from 0 to 2^61 - 1, which [KeyedFunction#onTimer] is given
+    default void setTimeout(long timeMs, long tag) {
+        throw Timeouts.undeclared();
+    }
+
+    /// Keeps the timeout with this tag from firing, if there is one.
+    default void cancelTimeout(long tag) {
+        throw Timeouts.undeclared();
+    }
+
+    /// When the timeout with this tag fires, if that is later than [#timeMs].
+    default OptionalLong timeoutMs(long tag) {
+        return Timeouts.dueMs(this, tag);
+    }
+
     <T> @Nullable T get(ValueState<T> state);
 
     <T> void put(ValueState<T> state, T value);
@@ -33,6 +53,11 @@ public interface Context<K, O> {
     <M, T> void put(MapState<M, T> state, M entry, T value);
 
     <M> void remove(MapState<M, ?> state, M entry);
+
+    /// The key's entries in a sorted map, to read and to change.
+    default <M extends Comparable<? super M>, T> SortedEntries<M, T> map(SortedMapState<M, T> state) {
+        return new SortedEntries<>(state, this);
+    }
 
     /// A shared table, or a view of one, as it is at [#timeMs]. This is no copy, and must not be changed.
     <T> T get(TableView<T> view);

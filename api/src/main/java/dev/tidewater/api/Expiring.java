@@ -12,7 +12,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /// Gives some of a function's states a time to live. Each live value has one timer, which removes it, or is set again
-/// if the value has been put since.
+/// if the value has been put since. It also runs the function's [Timeouts].
 final class Expiring<K, I, O> implements KeyedFunction<K, I, O>, OwnTimers, ExpiringStates {
     private static final byte[] NO_ENTRY = {};
 
@@ -64,7 +64,7 @@ final class Expiring<K, I, O> implements KeyedFunction<K, I, O>, OwnTimers, Expi
 
     @Override
     public boolean isOwnTimer(long tag) {
-        return tag < TimeToLive.LEAST_TAG;
+        return tag < Timeouts.FIRST_TAG;
     }
 
     @Override
@@ -79,10 +79,16 @@ final class Expiring<K, I, O> implements KeyedFunction<K, I, O>, OwnTimers, Expi
 
     @Override
     public void onTimer(long tag, Context<K, O> context) {
-        if (!isOwnTimer(tag)) {
+        if (tag >= TimeToLive.LEAST_TAG) {
             function.onTimer(tag, viewOf(context));
-            return;
+        } else if (isOwnTimer(tag)) {
+            expire(tag, context);
+        } else if (Timeouts.onTimer(context, tag - Timeouts.FIRST_TAG)) {
+            function.onTimer(tag - Timeouts.FIRST_TAG, viewOf(context));
         }
+    }
+
+    private void expire(long tag, Context<K, O> context) {
         long ticket = tag - Long.MIN_VALUE;
         List<byte[]> where = watched.get(context, ticket);
         ExpiringCells cells = requireNonNull(cellsByName.get(Codecs.decode(Codecs.strings(), where.getFirst())));
@@ -136,6 +142,16 @@ final class Expiring<K, I, O> implements KeyedFunction<K, I, O>, OwnTimers, Expi
                 throw new IllegalArgumentException("timer tag " + tag + " is below TimeToLive.LEAST_TAG");
             }
             context.setTimer(timeMs, tag);
+        }
+
+        @Override
+        public void setTimeout(long timeMs, long tag) {
+            Timeouts.set(context, timeMs, tag);
+        }
+
+        @Override
+        public void cancelTimeout(long tag) {
+            Timeouts.cancel(context, tag);
         }
 
         @Override

@@ -46,11 +46,10 @@ final class FixedWindowing<K, V, A>
 
     @Override
     public Map<String, String> settings() {
-        return Map.of(
-                "size", windows.sizeMs + " ms", "slide", windows.slideMs + " ms", "closing", windows.closingInWords);
+        return windows.settings();
     }
 
-    private long closingMs(long startMs, long nowMs) {
+    long closingMs(long startMs, long nowMs) {
         return closing.timeMs(startMs, startMs + windows.sizeMs, nowMs);
     }
 

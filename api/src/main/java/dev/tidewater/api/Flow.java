@@ -234,6 +234,29 @@ public final class Flow {
         return merge(name, keyCodec, left, right).process(name, new Joining<>(left.codec, right.codec, withinMs));
     }
 
+    /// The same, however far apart they are. It keeps every value of both sides for good.
+    public <K, L, R> KeyedStream<K, Joined<L, R>> joinUnbounded(
+            String name, Codec<K> keyCodec, Side<K, L> left, Side<K, R> right) {
+        return merge(name, keyCodec, left, right).process(name, new Joining<>(left.codec, right.codec, Joining.FOR_EVER));
+    }
+
+    /// Gives every pair of a left and a right value with one key, once for each window that has both, at the time of
+    /// the later one. A value is late if one of its windows has closed. It still counts in those that are open.
+    public <K, L, R> WithLate<K, Windowed<Joined<L, R>>, Either<L, R>> windowJoin(
+            String name, Codec<K> keyCodec, Side<K, L> left, Side<K, R> right, Windows<Either<L, R>> windows) {
+        return merge(name, keyCodec, left, right).withLate(name, new WindowJoining<>(left.codec, right.codec, windows));
+    }
+
+    /// Brings streams of one type together under the keys that they have, in order of time, in a stage called `name`.
+    public <K, V> KeyedStream<K, V> union(
+            String name, Codec<K> keyCodec, Codec<V> valueCodec, List<KeyedStream<K, V>> streams) {
+        if (streams.isEmpty()) {
+            throw new IllegalArgumentException("the union '" + name + "' has no streams");
+        }
+        List<Node.Feed> feeds = streams.stream().map(stream -> stream.byKey(valueCodec).feed(value -> value)).toList();
+        return exchange(name, feeds, keyCodec, Side.<K, V>withoutKey(valueCodec)).map(Side.Routed::value);
+    }
+
     <K, V> KeyedStream<K, V> exchange(String name, List<Node.Feed> feeds, Codec<K> keyCodec, Codec<V> valueCodec) {
         return add(id -> new Node.Exchange(id, feeds, name, erase(keyCodec), erase(valueCodec)));
     }

@@ -11,6 +11,8 @@ import java.util.stream.Stream;
 /// Pairs each value with those that the other side still holds, and then holds it for the join's interval. A timer's
 /// tag is a left ticket, or the complement of a right one.
 final class Joining<K, L, R> implements KeyedFunction<K, Either<L, R>, Joined<L, R>>, Settled, OwnTimers {
+    static final long FOR_EVER = Long.MAX_VALUE;
+
     private final Shelf<L> lefts;
     private final Shelf<R> rights;
     private final long withinMs;
@@ -35,21 +37,26 @@ final class Joining<K, L, R> implements KeyedFunction<K, Either<L, R>, Joined<L,
 
     @Override
     public Map<String, String> settings() {
-        return Map.of("interval", withinMs + " ms");
+        return Map.of("interval", withinMs == FOR_EVER ? "for ever" : withinMs + " ms");
     }
 
     @Override
     public void onEvent(Either<L, R> either, Context<K, Joined<L, R>> context) {
-        long untilMs = context.timeMs() + withinMs;
         switch (either) {
             case Either.Left<L, R>(L left) -> {
-                context.setTimer(untilMs, lefts.add(context, left));
+                hold(context, lefts.add(context, left));
                 rights.forEach(context, right -> context.emit(new Joined<>(copyOfLeft.apply(left), right)));
             }
             case Either.Right<L, R>(R right) -> {
-                context.setTimer(untilMs, ~rights.add(context, right));
+                hold(context, ~rights.add(context, right));
                 lefts.forEach(context, left -> context.emit(new Joined<>(left, copyOfRight.apply(right))));
             }
+        }
+    }
+
+    private void hold(Context<K, ?> context, long tag) {
+        if (withinMs != FOR_EVER) {
+            context.setTimer(context.timeMs() + withinMs, tag);
         }
     }
 

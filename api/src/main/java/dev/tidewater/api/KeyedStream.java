@@ -57,6 +57,11 @@ public final class KeyedStream<K, V> {
         return transform((key, value) -> requireNonNull(function.apply(key, value), "map gave null"));
     }
 
+    /// Replaces each value with any number of others, in their order.
+    public <R> KeyedStream<K, R> flatMap(String name, Function<V, ? extends Iterable<R>> function) {
+        return process(name, new Flattening<>(function));
+    }
+
     /// Keeps the values that pass.
     public KeyedStream<K, V> filter(Predicate<V> test) {
         return transform((_, value) -> test.test(value) ? value : null);
@@ -81,7 +86,7 @@ public final class KeyedStream<K, V> {
     /// ends it.
     public <R> KeyedStream<K, R> process(String name, KeyedFunction<K, V, R> function, TimeToLive... expiring) {
         KeyedFunction<K, V, R> whole =
-                expiring.length == 0 ? function : new Expiring<>(function, List.of(expiring), flow.isOfFirstFormat);
+                expiring.length == 0 && !function.states().contains(Timeouts.STATE) ? function : new Expiring<>(function, List.of(expiring), flow.isOfFirstFormat);
         return flow.add(id -> new Node.Keyed(id, node, name, erase(whole)));
     }
 
@@ -115,15 +120,57 @@ public final class KeyedStream<K, V> {
                                 joiner.apply(value, rows.get(rowKey.apply(key, value))), "a join gave null")));
     }
 
+    /// Adds up each key's values, and gives the total after each one. The total is kept for good.
+    public <A> KeyedStream<K, A> aggregate(String name, Aggregate<V, A> aggregate) {
+        return process(name, new RunningTotal<>(aggregate));
+    }
+
+    /// The same, but a key starts afresh once it has had no value for `idle`.
+    public <A> KeyedStream<K, A> aggregate(String name, Aggregate<V, A> aggregate, Duration idle) {
+        RunningTotal<K, V, A> total = new RunningTotal<>(aggregate);
+        return process(name, total, total.state().expiresAfter(idle));
+    }
+
     /// Adds up each key's values by window, and gives each window's total when it closes.
     public <A> KeyedStream<K, Windowed<A>> window(String name, Windows<V> windows, Aggregate<V, A> aggregate) {
         return process(name, new FixedWindowing<>(windows, aggregate, !flow.isUnguarded(node)));
+    }
+
+    /// The same, but a window that opens again goes on from its total, so each result replaces the one before.
+    ///
+    /// @param lateness how far behind logical time a value may be, and so how long a total is kept after its end
+    public <A> WithLate<K, Windowed<A>, V> runningWindow(
+            String name, Windows<V> windows, Duration lateness, Aggregate<V, A> aggregate) {
+        return withLate(name, new RunningWindows<>(windows, new Horizon(lateness), aggregate, !flow.isUnguarded(node)));
     }
 
     /// Adds up each key's values until none has come for `gap`, and then gives the total.
     public <A> KeyedStream<K, Windowed<A>> sessions(String name, Duration gap, Aggregate<V, A> aggregate) {
         return process(
                 name, new Sessions<>(Durations.positiveMs("a session's gap", gap), aggregate, flow.isOfFirstFormat));
+    }
+
+    /// Adds up each run of a key's values whose own times are less than `gap` apart, in whatever order they come. A
+    /// session lasts from its first value until `gap` after its last.
+    ///
+    /// It is sent once no value has joined it for `gap` of logical time. A value that joins it later, or joins two
+    /// into one, withdraws their results at once, and the whole is sent in the same way.
+    ///
+    /// @param lateness how far behind logical time a value may be, and so how long a session is kept after its end
+    /// @param aggregate must have a merge, which is given the earlier session first
+    public <A> WithLate<K, Revision<A>, V> sessionsByOwnTime(
+            String name, ToLongFunction<V> timeMs, Duration gap, Duration lateness, Aggregate<V, A> aggregate) {
+        long gapMs = Durations.positiveMs("a session's gap", gap);
+        return withLate(name, new MergingSessions<>(timeMs, gapMs, new Horizon(lateness), aggregate));
+    }
+
+    <R> WithLate<K, R, V> withLate(String name, KeyedFunction<K, V, Either<R, V>> function) {
+        KeyedStream<K, Either<R, V>> both = process(name, function);
+        // Each value reaches only one of the two streams.
+        both.unguarded();
+        return new WithLate<>(
+                both.transform((_, either) -> either instanceof Either.Left<R, V>(R result) ? result : null),
+                both.fromEvents().transform((_, either) -> either instanceof Either.Right<R, V>(V late) ? late : null));
     }
 
     /// Puts each key's values in order of a time of their own, by holding each until logical time is `delay` past it.

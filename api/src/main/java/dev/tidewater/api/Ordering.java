@@ -2,7 +2,6 @@ package dev.tidewater.api;
 
 import dev.tidewater.api.graph.OwnTimers;
 import dev.tidewater.api.graph.Settled;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
@@ -10,9 +9,6 @@ import java.util.function.ToLongFunction;
 /// Holds each value until its own time plus the delay. Each has its own timer, so one that is rejected takes no
 /// other with it.
 final class Ordering<K, V> implements KeyedFunction<K, V, Ordering.Sorted<V>>, Settled, OwnTimers {
-    /// To hold a value for years, because its sender's clock is wrong, would be to lose it.
-    private static final long MAX_EARLY_MS = Duration.ofDays(1).toMillis();
-
     record Sorted<V>(boolean inOrder, V value) {}
 
     private final ToLongFunction<V> ownTimeMs;
@@ -39,7 +35,7 @@ final class Ordering<K, V> implements KeyedFunction<K, V, Ordering.Sorted<V>>, S
     public void onEvent(V value, Context<K, Sorted<V>> context) {
         long ownMs = ownTimeMs.applyAsLong(value);
         long dueMs = context.timeMs() - delayMs;
-        if (ownMs > dueMs && ownMs <= context.timeMs() + MAX_EARLY_MS) {
+        if (ownMs > dueMs && ownMs <= context.timeMs() + Horizon.MAX_EARLY_MS) {
             context.setTimer(ownMs + delayMs, held.add(context, value));
         } else {
             context.emit(new Sorted<>(ownMs == dueMs, value));

@@ -19,7 +19,7 @@ public final class Side<K, V> {
         this.codec = codec;
     }
 
-    Node.Feed feed(Function<V, Either<?, ?>> mark) {
+    Node.Feed feed(Function<V, Object> mark) {
         return stream.map(routed -> new Routed<>(routed.key(), mark.apply(routed.value())))
                 .feed(routed -> requireNonNull(routed.key(), "a new key is null"));
     }

@@ -3,7 +3,7 @@ package dev.tidewater.api;
 import java.time.Duration;
 
 /// Declares a piece of per-key state. The declaration holds no data: a [Context] reads and writes that.
-public sealed interface State permits ValueState, MapState {
+public sealed interface State permits ValueState, MapState, SortedMapState {
     /// Unique within its keyed function.
     String name();
 

@@ -24,8 +24,13 @@ public interface StateWriter {
 
         <M, T> Map<M, T> entries(MapState<M, T> state);
 
+        <M extends Comparable<? super M>, T> Iterable<Map.Entry<M, T>> entries(SortedMapState<M, T> state);
+
         /// Those that the operator's function has set.
         List<Timer> timers();
+
+        /// Those from [Context#setTimeout], which [#timers] leaves out.
+        List<Timer> timeouts();
     }
 
     /// A timer that has yet to fire.

@@ -2,6 +2,8 @@ package dev.tidewater.api;
 
 import dev.tidewater.api.graph.Rules;
 import java.time.Duration;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +28,10 @@ public final class Windows<V> {
     /// Gives the rule for a number of the [Rules].
     final IntFunction<Closing> closingByRules;
 
-    final String closingInWords;
+    /// Empty under a rule of the job's own.
+    final OptionalLong graceMs;
+
+    private final String closingInWords;
     private final @Nullable ToLongFunction<V> ownTimeMs;
 
     private Windows(
@@ -34,7 +39,9 @@ public final class Windows<V> {
             long slideMs,
             @Nullable ToLongFunction<V> ownTimeMs,
             IntFunction<Closing> closingByRules,
+            OptionalLong graceMs,
             String closingInWords) {
+        this.graceMs = graceMs;
         this.sizeMs = sizeMs;
         this.slideMs = slideMs;
         this.ownTimeMs = ownTimeMs;
@@ -47,6 +54,12 @@ public final class Windows<V> {
         return sliding(size, size);
     }
 
+    /// Gathers the values of one logical time, such as all keys' results for an earlier stage's window. These are
+    /// tumbling windows of a millisecond.
+    public static <V> Windows<V> simultaneous() {
+        return tumbling(Duration.ofMillis(1));
+    }
+
     /// Overlapping windows, by logical time, of which one starts every `slide`. Each closes at its end.
     public static <V> Windows<V> sliding(Duration size, Duration slide) {
         long sizeMs = Durations.positiveMs("a window's size", size);
@@ -55,7 +68,7 @@ public final class Windows<V> {
             throw new IllegalArgumentException("a window's size (%d ms) must be 1 to %d times its slide (%d ms)"
                     .formatted(sizeMs, MAX_OVERLAP, slideMs));
         }
-        return new Windows<>(sizeMs, slideMs, null, _ -> (_, endMs, _) -> endMs, "their end in logical time");
+        return new Windows<>(sizeMs, slideMs, null, _ -> (_, endMs, _) -> endMs, OptionalLong.of(0), "their end in logical time");
     }
 
     /// Places each value by a time of its own, and closes a window `grace` after logical time reaches its end.
@@ -74,16 +87,20 @@ public final class Windows<V> {
                 slideMs,
                 timeMs,
                 rules -> rules >= Rules.FIFTH ? fromEnd : fromOpening,
-                "a grace of " + graceMs + " ms");
+                OptionalLong.of(graceMs), "a grace of " + graceMs + " ms");
     }
 
     /// Places each value by a time of its own, and closes windows by a rule.
     public <T> Windows<T> byOwnTime(ToLongFunction<T> timeMs, Closing closing) {
-        return new Windows<>(sizeMs, slideMs, timeMs, _ -> closing, "the job's own rule");
+        return new Windows<>(sizeMs, slideMs, timeMs, _ -> closing, OptionalLong.empty(), "the job's own rule");
     }
 
     long timeOf(V value, long nowMs) {
         return ownTimeMs == null ? nowMs : ownTimeMs.applyAsLong(value);
+    }
+
+    Map<String, String> settings() {
+        return Map.of("size", sizeMs + " ms", "slide", slideMs + " ms", "closing", closingInWords);
     }
 
     /// Names what stored windows mean. Totals kept under one shape make no sense under another.

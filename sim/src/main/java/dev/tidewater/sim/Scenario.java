@@ -14,6 +14,7 @@ import dev.tidewater.sim.world.Dice;
 import dev.tidewater.testkit.workload.OperatorsJob;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -102,8 +103,17 @@ public record Scenario(
 
     /// The library's operators, whose state is often cold if there are faults.
     static Scenario drawForOperators(long seed) {
+        return drawOftenCold(seed, Traffic::drawForOperators);
+    }
+
+    /// The same for those that go by their values' own times.
+    static Scenario drawForOwnTime(long seed) {
+        return drawOftenCold(seed, Traffic::drawForOwnTime);
+    }
+
+    private static Scenario drawOftenCold(long seed, Function<Dice, Traffic> traffic) {
         Dice dice = new Dice(seed).split();
-        Scenario any = draw(seed, dice, Traffic.drawForOperators(dice));
+        Scenario any = draw(seed, dice, traffic.apply(dice));
         Setup setup = any.faults.isEmpty() ? any.setup : any.setup.withColdShare(dice.oneOf(5, 30, 90) / 100.0);
         return new Scenario(seed, setup, any.workload, any.faults, any.operated, any.durationNs);
     }

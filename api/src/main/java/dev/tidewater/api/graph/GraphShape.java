@@ -239,7 +239,7 @@ public record GraphShape(int version, String job, List<Stage> stages, List<Strin
             Operator old, Operator next, Supplier<Set<String>> timed, List<String> obstacles) {
         if (next.timers == Timers.ENGINE && mayHoldAnyTag(old, timed)) {
             obstacles.add(
-                    ("the timers of operator '%s' may have any tag, and a time to live or a built-in operator would take"
+                    ("the timers of operator '%s' may have any tag, and a time to live, timeouts or a built-in operator would take"
                                     + " some for its own: put that in a new operator, or remove the values with the function's timers")
                             .formatted(old.name));
         }

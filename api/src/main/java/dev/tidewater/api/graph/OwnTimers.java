@@ -18,6 +18,11 @@ public interface OwnTimers {
         return true;
     }
 
+    /// See [FixedWindows#sharesValues].
+    default boolean sharesValues() {
+        return false;
+    }
+
     /// Whether what it emits comes from a function of the job's own.
     default boolean wrapsJobsFunction() {
         return false;

@@ -8,6 +8,9 @@ import dev.tidewater.api.State;
 import dev.tidewater.api.StateWriter;
 import dev.tidewater.api.StateWriter.Timer;
 import dev.tidewater.api.TableView;
+import dev.tidewater.api.SortedMapState;
+import dev.tidewater.api.TimeToLive;
+import dev.tidewater.api.Timeouts;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.graph.ExpiringStates;
 import dev.tidewater.api.graph.Graph;
@@ -97,9 +100,23 @@ final class KeyState<K> implements Context<K, Void> {
             }
 
             @Override
+            public <M extends Comparable<? super M>, T> Iterable<Map.Entry<M, T>> entries(SortedMapState<M, T> state) {
+                return view().map(state);
+            }
+
+            @Override
+            public List<Timer> timeouts() {
+                Set<Long> tags = values.containsKey(Timeouts.STATE.name()) ? entries(Timeouts.STATE).keySet() : Set.of();
+                return tags.stream()
+                        .flatMap(tag -> timeoutMs(tag).stream().mapToObj(dueMs -> new Timer(dueMs, tag)))
+                        .toList();
+            }
+
+            @Override
             public List<Timer> timers() {
                 return timers.stream()
                         .filter(timer -> !(operator.function() instanceof OwnTimers own && own.isOwnTimer(timer.tag())))
+.filter(timer -> !(operator.function() instanceof ExpiringStates) || timer.tag() >= TimeToLive.LEAST_TAG)
                         .toList();
             }
         };

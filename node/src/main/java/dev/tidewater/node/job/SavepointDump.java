@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.MapState;
+import dev.tidewater.api.SortedMapState;
 import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.graph.FixedWindows;
@@ -176,18 +177,20 @@ public final class SavepointDump {
     private void putValue(Map<String, @Nullable Object> line, Item.Value value) {
         State state = states.get(List.of(value.operator(), value.state()));
         line.put("state", value.state());
-        if (state instanceof MapState || value.entry().length() > 0) {
-            put(line, "entry", value.entry(), state instanceof MapState<?, ?> map ? map.keyCodec() : null);
+        switch (state) {
+            case ValueState<?> single -> put(line, "value", value.value(), single.codec());
+            case MapState<?, ?> map -> putEntry(line, value, map.keyCodec(), map.codec());
+            case SortedMapState<?, ?> sorted when sorted.isEntry(value.entry().toArray()) ->
+                putEntry(line, value, sorted.stored().keyCodec(), sorted.stored().codec());
+            case null, default -> putEntry(line, value, null, null);
         }
-        put(
-                line,
-                "value",
-                value.value(),
-                switch (state) {
-                    case ValueState<?> single -> single.codec();
-                    case MapState<?, ?> map -> map.codec();
-                    case null -> null;
-                });
+    }
+
+    private void putEntry(Map<String, @Nullable Object> line, Item.Value value, @Nullable Codec<?> keys, @Nullable Codec<?> values) {
+        if (keys != null || value.entry().length() > 0) {
+            put(line, "entry", value.entry(), keys);
+        }
+        put(line, "value", value.value(), values);
     }
 
     private void put(Map<String, @Nullable Object> line, String field, Slice bytes, @Nullable Codec<?> codec) {

@@ -22,6 +22,7 @@ import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.log.Stored.Payload;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.testkit.workload.OperatorsJob;
+import dev.tidewater.testkit.workload.OwnTimeJob;
 import dev.tidewater.testkit.workload.TablesJob;
 import dev.tidewater.testkit.workload.TotalsJob;
 import java.util.Collections;
@@ -95,6 +96,13 @@ public record Traffic(Layout layout, Values values, int keys, int perSecond, dou
                 TablesJob.ACCOUNTS,
                 (each, wallMs) -> OperatorsJob.value(wallMs, each.below(256)));
         return any.ofNewJob(Map.of(TablesJob.ACCOUNTS, List.of((long) dice.below(5))));
+    }
+
+    /// For the job that goes by its values' own times, many of which are late.
+    public static Traffic drawForOwnTime(Dice dice) {
+        int unitMs = dice.oneOf(10, 50, 200);
+        Values values = (each, wallMs) -> OperatorsJob.value(wallMs + unitMs - each.below(25 * unitMs), each.below(256));
+        return draw(dice, Flow.graphOf(new OwnTimeJob(), Map.of("unit", unitMs + "ms")), null, values).ofNewJob(Map.of());
     }
 
     /// For the job that reads and writes whole records.
