@@ -17,7 +17,15 @@ class ColdOperatorsTest {
     @Test
     @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void everyOperatorEqualsTheReferenceThroughCrashesWithColdState() {
-        Traffic drawn = Traffic.drawForOperators(new Dice(1));
+        runWithCrashes(Traffic.drawForOperators(new Dice(1)), 7);
+    }
+
+    @Test
+    void soDoThoseThatGoByOwnTime() {
+        runWithCrashes(Traffic.drawForOwnTime(new Dice(1)), 4);
+    }
+
+    private static void runWithCrashes(Traffic drawn, int sinks) {
         Traffic traffic = new Traffic(drawn.layout(), drawn.values(), 10, 150, 0.05, 0);
         Setup setup = Setup.standard(3, 1).withRestlessCheckpoints().withColdShare(0.9);
         Simulation simulation =
@@ -26,7 +34,7 @@ class ColdOperatorsTest {
         assertThat(simulation.run().takeovers()).isPositive();
         assertThat(traffic.layout().graph().nodes())
                 .filteredOn(Node.Sink.class::isInstance)
-                .hasSize(7)
+                .hasSize(sinks)
                 .allSatisfy(sink -> assertThat(simulation.world().brokers().partitions(((Node.Sink) sink).topic()))
                         .anyMatch(partition -> !partition.records().isEmpty()));
     }

@@ -23,18 +23,47 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import dev.tidewater.api.SortedMapState;
+import dev.tidewater.api.Timeouts;
+import java.util.Comparator;
+import java.util.Map;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
-/// Runs every Java example in `docs/jobs.md` and `docs/concepts.md`.
+/// Runs every Java example in `docs/jobs.md`, `docs/device-time.md` and `docs/concepts.md`.
 class ManualTest {
     private static final String PACKAGE = "java/dev/tidewater/examples/payments/";
 
     record Charge(String id, long cents) {}
 
     record Visit(String page, long atMs) {}
+
+    record Fix(long atMs) {}
+
+static final class Uploads implements KeyedFunction<String, Fix, Fix> {
+    static final SortedMapState<Long, Fix> HELD = new SortedMapState<>("held", Codecs.longs(), Codecs.json(Fix.class));
+
+    @Override
+    public List<State> states() {
+        return List.of(HELD, Timeouts.STATE);
+    }
+
+    @Override
+    public void onEvent(Fix fix, Context<String, Fix> context) {
+        context.map(HELD).put(fix.atMs(), fix);
+        context.setTimeout(context.timeMs() + 10_000, 0);
+    }
+
+    @Override
+    public void onTimer(long tag, Context<String, Fix> context) {
+        for (var entry : context.map(HELD)) {
+            context.emit(entry.getValue());
+            context.map(HELD).remove(entry.getKey());
+        }
+    }
+}
 
     static final class FirstVisits implements KeyedFunction<String, Payment, String> {
         static final MapState<String, Long> SEEN = new MapState<>("seen", Codecs.strings(), Codecs.longs());
@@ -60,7 +89,8 @@ class ManualTest {
                 + Files.readString(Path.of("src/test", PACKAGE, "ManualTest.java")));
         assertThat(Pattern.compile("(?s)```java\n(.*?)```")
                         .matcher(Files.readString(Path.of("../../docs/jobs.md"))
-                                + Files.readString(Path.of("../../docs/concepts.md")))
+                                + Files.readString(Path.of("../../docs/device-time.md"))
++ Files.readString(Path.of("../../docs/concepts.md")))
                         .results())
                 .isNotEmpty()
                 .allSatisfy(example -> assertThat(code).contains(squeeze(example.group(1))));
@@ -248,6 +278,56 @@ class ManualTest {
         tester.send("warehouse.parcels", "17", "box 4");
         tester.advance(Duration.ofMillis(1));
         assertThat(texts(tester, "shipped")).containsExactly("a kettle left in box 4");
+    }
+
+    @Test
+    void longestWords() {
+        JobTester tester = testerOf(flow -> {
+var text = Codecs.strings();
+var posts = flow.source("posts", text, text);
+var replies = flow.source("replies", text, text);
+flow.union("written", text, text, List.of(posts, replies))
+        .flatMap("words", post -> List.of(post.split(" ")))
+        .aggregate("longest", Aggregate.top(3, Comparator.comparing(String::length), text))
+        .map(words -> String.join(", ", words))
+        .sink("longest-words", text);
+});
+        tester.send("posts", "ana", "a quiet harbour");
+        tester.advance(Duration.ofMillis(1));
+        tester.send("replies", "ana", "low tide");
+        tester.advance(Duration.ofMillis(1));
+        assertThat(texts(tester, "longest-words")).hasSize(5).endsWith("harbour, quiet, tide");
+    }
+
+    @Test
+    void deviceTime() {
+        JobTester tester = testerOf(flow -> {
+            var fixes = flow.source("fixes", Codecs.strings(), Codecs.json(Fix.class));
+var trips = fixes.sessionsByOwnTime("trips", Fix::atMs, Duration.ofMinutes(5), Duration.ofDays(1), Aggregate.count());
+trips.late().sink("late-fixes", Codecs.json(Fix.class));
+trips.results()
+        .mapWithKey((vehicle, trip) -> Map.entry(vehicle + "/" + trip.session().startMs(), trip))
+        .sink("trips", row -> row.getValue().session().value() + " fixes", Codecs.strings())
+        .key(Map.Entry::getKey, Codecs.strings())
+        .tombstoneIf(row -> row.getValue().isWithdrawal())
+        .compacted();
+Windows<Fix> minutes = Windows.tumbling(Duration.ofMinutes(1)).byOwnTime(Fix::atMs, Duration.ofSeconds(2));
+var counts = fixes.runningWindow("counts", minutes, Duration.ofHours(1), Aggregate.count());
+counts.results().map(count -> count.value() + " fixes so far").sink("counts", Codecs.strings());
+fixes.process("uploads", new Uploads()).map(fix -> "at " + fix.atMs()).sink("sorted", Codecs.strings());
+        });
+        tester.advance(Duration.ofMinutes(10));
+        tester.send("fixes", "van", new Fix(320_000));
+        tester.send("fixes", "van", new Fix(0));
+        tester.advance(Duration.ofMinutes(10));
+        tester.send("fixes", "van", new Fix(50_000));
+        tester.advance(Duration.ofMinutes(10));
+        assertThat(tester.records("trips", Codecs.strings(), Codecs.strings()))
+                .map(row -> row.key() + " " + row.value())
+                .containsExactlyInAnyOrder("van/0 1 fixes", "van/320000 1 fixes", "van/0 null", "van/320000 null", "van/0 3 fixes")
+                .endsWith("van/0 3 fixes");
+        assertThat(texts(tester, "counts")).containsExactly("1 fixes so far", "1 fixes so far", "2 fixes so far");
+        assertThat(texts(tester, "sorted")).containsExactly("at 0", "at 320000", "at 50000");
     }
 
     private static List<String> texts(JobTester tester, String topic) {
