@@ -19,6 +19,8 @@ import java.util.SplittableRandom;
 /// the bids go to one hot auction, and three quarters of the auctions to one hot seller; both move on every 100 ids.
 public final class Generator {
     private static final List<String> STATES = List.of("AZ", "CA", "ID", "OR", "WA", "WY");
+    private static final List<String> CHANNELS = List.of("Apple", "Google", "Facebook", "Baidu", "Mail", "Blog");
+    private static final long MOST_LATE_MS = 4_000;
     private static final int HOT_SPAN = 100;
 
     private final SplittableRandom random;
@@ -41,7 +43,7 @@ public final class Generator {
     }
 
     /// Returns the next event, padded to about 200 bytes for a person, 500 for an auction and 100 for a bid.
-    public Event next() {
+    public Event next(long nowMs) {
         long turn = events++ % 50;
         if (turn == 0) {
             long id = people++;
@@ -56,14 +58,17 @@ public final class Generator {
             Auction.Builder auction = Auction.newBuilder()
                     .setId(auctions++)
                     .setSeller(pick(people, 1000, 0.75))
-                    .setCategory(random.nextInt(10, 15));
+                    .setCategory(random.nextInt(10, 15)).setLastsMs(random.nextLong(1, 20_000));
             return padded(485).setAuction(auction).build();
         }
         Bid.Builder bid = Bid.newBuilder()
                 .setAuction(pick(auctions, 100, 0.5))
                 .setBidder(pick(people, 1000, 0.75))
-                .setPrice(random.nextLong(100, 1_000_000));
-        return padded(84).setBid(bid).build();
+                .setPrice(Math.round(Math.pow(10, random.nextDouble(2, 8))))
+.setAtMs(nowMs - random.nextLong(MOST_LATE_MS))
+.setChannel(CHANNELS.get(random.nextInt(CHANNELS.size())))
+.setUrl("https://example.com/a" + random.nextInt(10) + "/b" + random.nextInt(10) + "/c" + random.nextInt(10) + "/item?q=1" + (random.nextInt(10) == 0 ? "" : "&channel_id=" + random.nextInt(100)));
+        return padded(18).setBid(bid).build();
     }
 
     /// Picks the hot id, or else one of the `recent` newest.
@@ -99,7 +104,7 @@ public final class Generator {
                     out.flush();
                     Thread.sleep(earlyMs);
                 }
-                Event event = generator.next();
+                Event event = generator.next(System.currentTimeMillis());
                 out.write((keyOf(event) + "<value>").getBytes(UTF_8));
                 out.write(event.toByteArray());
                 out.write("<next>".getBytes(UTF_8));

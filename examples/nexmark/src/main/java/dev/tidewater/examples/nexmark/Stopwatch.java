@@ -91,7 +91,7 @@ public final class Stopwatch {
                 if (earlyMs > 0) {
                     Thread.sleep(earlyMs);
                 }
-                Event event = generator.next();
+                Event event = generator.next(System.currentTimeMillis());
                 byte[] key = Long.toString(Generator.keyOf(event)).getBytes(UTF_8);
                 var _ = producer.send(new ProducerRecord<>(NexmarkJob.EVENTS, key, event.toByteArray()), (_, error) -> {
                     if (error != null) {

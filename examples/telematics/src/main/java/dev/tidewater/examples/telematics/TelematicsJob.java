@@ -2,7 +2,18 @@ package dev.tidewater.examples.telematics;
 
 import static java.util.Objects.requireNonNullElse;
 
+import static dev.tidewater.api.Codecs.json;
+import dev.tidewater.api.Aggregate;
+import dev.tidewater.api.BridgeTime;
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Measure;
+import dev.tidewater.api.Measures;
+import dev.tidewater.api.Windowed;
+import dev.tidewater.api.Windows;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.function.BinaryOperator;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
@@ -15,8 +26,8 @@ import dev.tidewater.api.TableView;
 import dev.tidewater.api.ValueState;
 import java.util.List;
 
-/// Tells when a vehicle enters or leaves a geofence, and when it goes faster than its row of the registry allows.
-/// Both tables can change while the job runs.
+/// Gives a fleet's geofence alerts, scores, trips, speeding, and ten fastest vehicles of each minute. Trips and top
+/// tens go by the devices' own times, and a late upload corrects them. Both tables can change while the job runs.
 public final class TelematicsJob implements Job {
     public record Fix(long atMs, double lat, double lon, int kph) {}
 
@@ -28,9 +39,21 @@ public final class TelematicsJob implements Job {
 
     public record Vehicle(String fleet, int limitKph) {}
 
-    public record Speed(Vehicle vehicle, Fix fix) {}
+    public record Seen(Vehicle vehicle, Fix fix) {}
+
+    public record Speed(String vehicle, String fleet, long atMs, int kph) {}
+
+    public record Top(long startMs, List<Speed> fastest) {}
+
+    public record Score(String model, double score) {}
+
+    public record Trip(long fromMs, long toMs, long fixes, long maxKph) {}
 
     public record Alert(String fence, boolean entered, long atMs) {}
+
+    private static final Duration GRACE = Duration.ofSeconds(2);
+    private static final Vehicle UNKNOWN = new Vehicle("unknown", Integer.MAX_VALUE);
+    private static final Comparator<Speed> FASTER = Comparator.comparingInt(Speed::kph).thenComparing(Speed::vehicle, Comparator.reverseOrder());
 
     @Override
     public String name() {
@@ -39,17 +62,49 @@ public final class TelematicsJob implements Job {
 
     @Override
     public void define(Flow flow, Params params) {
-        var fences = flow.sharedTable("fences", Codecs.strings(), Codecs.json(Fence.class));
-        var registry =
-                flow.keyedTable("registry", Codecs.strings(), Codecs.json(Vehicle.class), TableTime.loadedFirst());
-        var gps = flow.source("gps", Codecs.strings(), Codecs.json(Fix.class), Partitioning.JAVA);
+        var text = Codecs.strings();
+        var fences = flow.sharedTable("fences", text, json(Fence.class));
+        var registry = flow.keyedTable("registry", text, json(Vehicle.class), TableTime.loadedFirst());
+        var gps = params.integer("bridged", 0) == 0
+                ? flow.source("gps", text, json(Fix.class), Partitioning.JAVA)
+                : flow.bridge("gps", text, json(Fix.class), BridgeTime.arrival());
+        gps.process("crossings", new Crossings(fences.derive(FenceIndex::new))).sink("alerts", json(Alert.class));
 
-        gps.process("crossings", new Crossings(fences.derive(FenceIndex::new)))
-                .sink("alerts", Codecs.json(Alert.class));
+        String model = params.text("model", "m1");
+        double weight = params.decimal("weight", 1);
+        gps.map(fix -> new Score(model, weight * fix.kph)).sink("scores", json(Score.class));
 
-        flow.join("registered", gps.byKey(Codecs.json(Fix.class)), registry, (fix, vehicle) -> new Speed(vehicle, fix))
-                .filter(speed -> speed.fix.kph > speed.vehicle.limitKph)
-                .sink("speeding", Codecs.json(Speed.class));
+        Duration gap = params.duration("gap", Duration.ofMinutes(5));
+        Duration lateness = params.duration("lateness", Duration.ofDays(1));
+        var measures = Aggregate.measuring(Measure.count("fixes"), Measure.max("kph", Fix::kph));
+        var trips = gps.sessionsByOwnTime("trips", Fix::atMs, gap, lateness, measures);
+        trips.late().sink("late-fixes", json(Fix.class));
+        trips.results()
+                .mapWithKey(Map::entry)
+                .sink("trips", row -> tripOf(row.getValue().session(), gap), json(Trip.class))
+                .key(row -> row.getKey() + "/" + row.getValue().session().startMs(), text)
+                .tombstoneIf(row -> row.getValue().isWithdrawal())
+                .compacted();
+
+        var seen = flow.leftJoin("registered", gps.byKey(json(Fix.class)), registry, (fix, row) -> new Seen(requireNonNullElse(row, UNKNOWN), fix));
+        seen.filter(each -> each.fix.kph > each.vehicle.limitKph).sink("speeding", json(Seen.class));
+
+        Duration window = params.duration("window", Duration.ofMinutes(1));
+var minutes = Windows.tumbling(window).byOwnTime(Speed::atMs, GRACE);
+        var topTen = Aggregate.top(10, FASTER, Speed::vehicle, json(Speed.class));
+        seen.mapWithKey((id, each) -> new Speed(id, each.vehicle.fleet, each.fix.atMs, each.fix.kph))
+                .window("fastest", minutes, Aggregate.reduce(json(Speed.class), BinaryOperator.maxBy(FASTER)))
+                .map(Windowed::value)
+                .keyBy("by-fleet", Speed::fleet, text, json(Speed.class))
+                .runningWindow("top", minutes, lateness.plus(window).plus(GRACE), topTen)
+                .results()
+                .map(top -> new Top(top.startMs(), top.value()))
+                .sink("top10", json(Top.class));
+    }
+
+    private static Trip tripOf(Windowed<Measures> session, Duration gap) {
+        Measures total = session.value();
+        return new Trip(session.startMs(), session.endMs() - gap.toMillis(), total.get("fixes"), total.get("kph"));
     }
 
     private record Crossings(TableView<FenceIndex> fences) implements KeyedFunction<String, Fix, Alert> {
