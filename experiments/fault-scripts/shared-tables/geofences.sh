@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # geofences.sh RELEASE TELEMATICS_JAR [POSITIONS_A_SECOND]
-# Runs 5,000 geofences and a registry, both changing, through moves, kills, an upgrade, a restart and a savepoint, and checks every alert.
+# Runs 5,000 geofences and a registry, both changing, through moves, kills, an upgrade, a restart and a savepoint, and checks every alert, trip and top ten.
 . "$(dirname "$0")/../restore-points/lib.sh"
 FLEET="python3 $(cd "$(dirname "$0")" && pwd)/fleet.py"
 JAR=$(readlink -f "${2:?the jar of examples/telematics}")
@@ -25,8 +25,9 @@ kill_nodes 'worker|coordinator'
 $FLEET fences | produce fences && $FLEET vehicles | produce registry || broken kcat
 
 D=$WORK/first
+JOB=(--job "$JAR" --param gap=5s --param window=5s --param lateness=1m)
 OPTIONS=(--kafka "$KAFKA" --workers 4 --worker-memory 500m --set cleanup-interval=2s)
-step tw up --job "$JAR" --lanes 4 --bins 64 --base-port 17000 "${OPTIONS[@]}"
+step tw up "${JOB[@]}" --lanes 4 --bins 64 --base-port 17000 "${OPTIONS[@]}"
 $FLEET changes "$WORK/quiet" | produce fences &
 $FLEET limits "$WORK/quiet" | produce registry &
 $FLEET fixes "$WORK/quiet" "${3:-5000}" | produce gps &
@@ -38,7 +39,7 @@ step tw rebalance --wait
 step kill_node worker-1
 step kill_node "$(tw status --json | jq -r .leader)"
 step tw up
-step tw upgrade --job "$JAR" --wait
+step tw upgrade "${JOB[@]}" --wait
 step kill_nodes 'worker|coordinator'
 sleep 8
 step tw up
@@ -49,7 +50,8 @@ D=$WORK/restored
 step tw up --from "$WORK/savepoint" --bins 32 --base-port 18000 "${OPTIONS[@]}"
 step kill_node worker-2
 touch "$WORK/quiet"; wait
+sleep 15 # The last trips and windows close.
 verify; tw status
 
-for topic in fences gps alerts registry speeding; do kcat -C -b "$KAFKA" -t $topic -e -q -f '%p|%T|%k|%s\n' > "$WORK/$topic"; done
-$FLEET check "$WORK"/{fences,gps,alerts,registry,speeding} || shows "the alerts are wrong"
+for topic in fences gps alerts registry speeding trips late-fixes top10; do kcat -C -b "$KAFKA" -t $topic -e -q -f '%p|%T|%k|%s\n' > "$WORK/$topic"; done
+$FLEET check "$WORK"/{fences,gps,alerts,registry,speeding,trips,late-fixes,top10} || shows "the results are wrong"

@@ -67,7 +67,8 @@ public record Aggregate<V, A>(
     }
 
     /// The same, but lists only the greatest of the values whose ids are `equals`.
-    public static <V> Aggregate<V, List<V>> top(int count, Comparator<? super V> order, Function<V, ?> id, Codec<V> codec) {
+    public static <V> Aggregate<V, List<V>> top(
+            int count, Comparator<? super V> order, Function<V, ?> id, Codec<V> codec) {
         return new Ranking<>(count, order, id).aggregate(codec);
     }
 

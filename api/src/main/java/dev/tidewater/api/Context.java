@@ -20,8 +20,8 @@ public interface Context<K, O> {
     void setTimer(long timeMs, long tag);
 
     /// Sets a timer that can be moved or cancelled. A key has one timeout for each tag, so this replaces any earlier
-    /// one. The function must list [Timeouts#STATE] in its states. A key's timeouts for one time fire in order of their
-    /// tags, before its other timers.
+    /// one. The function must list [Timeouts#STATE] in its states. A key's timeouts for one time fire in order of
+    /// their tags, before its other timers.
     ///
     /// @param tag from 0 to 2^61 - 1, which [KeyedFunction#onTimer] is given
     default void setTimeout(long timeMs, long tag) {

@@ -237,7 +237,8 @@ public final class Flow {
     /// The same, however far apart they are. It keeps every value of both sides for good.
     public <K, L, R> KeyedStream<K, Joined<L, R>> joinUnbounded(
             String name, Codec<K> keyCodec, Side<K, L> left, Side<K, R> right) {
-        return merge(name, keyCodec, left, right).process(name, new Joining<>(left.codec, right.codec, Joining.FOR_EVER));
+        return merge(name, keyCodec, left, right)
+                .process(name, new Joining<>(left.codec, right.codec, Joining.FOR_EVER));
     }
 
     /// Gives every pair of a left and a right value with one key, once for each window that has both, at the time of
@@ -253,8 +254,11 @@ public final class Flow {
         if (streams.isEmpty()) {
             throw new IllegalArgumentException("the union '" + name + "' has no streams");
         }
-        List<Node.Feed> feeds = streams.stream().map(stream -> stream.byKey(valueCodec).feed(value -> value)).toList();
-        return exchange(name, feeds, keyCodec, Side.<K, V>withoutKey(valueCodec)).map(Side.Routed::value);
+        List<Node.Feed> feeds = streams.stream()
+                .map(stream -> stream.byKey(valueCodec).feed(value -> value))
+                .toList();
+        return exchange(name, feeds, keyCodec, Side.<K, V>withoutKey(valueCodec))
+                .map(Side.Routed::value);
     }
 
     <K, V> KeyedStream<K, V> exchange(String name, List<Node.Feed> feeds, Codec<K> keyCodec, Codec<V> valueCodec) {

@@ -7,7 +7,10 @@ record KeptTotal<A>(long closingMs, boolean isSent, A total) {
     static <A> Codec<KeptTotal<A>> codec(Codec<A> total) {
         return Codecs.mapped(
                 Stamped.codec(Stamped.codec(total)),
-                stored -> new KeptTotal<>(stored.stamp(), stored.value().stamp() != 0, stored.value().value()),
+                stored -> new KeptTotal<>(
+                        stored.stamp(),
+                        stored.value().stamp() != 0,
+                        stored.value().value()),
                 kept -> new Stamped<>(kept.closingMs, new Stamped<>(kept.isSent ? 1 : 0, kept.total)));
     }
 }

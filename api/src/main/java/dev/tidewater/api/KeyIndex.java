@@ -51,7 +51,9 @@ final class KeyIndex<M extends Comparable<? super M>> {
     ///
     /// @param from null to begin at the very start or end
     List<M> beyond(@Nullable M from, boolean inclusive, boolean ascending) {
-        return beyond(root(), from, inclusive, ascending).stream().map(this::decode).toList();
+        return beyond(root(), from, inclusive, ascending).stream()
+                .map(this::decode)
+                .toList();
     }
 
     private List<byte[]> beyond(Page page, @Nullable M from, boolean inclusive, boolean ascending) {
@@ -59,7 +61,9 @@ final class KeyIndex<M extends Comparable<? super M>> {
         int edge = ascending ? 0 : size;
         int at = from == null ? edge : rank(page, from, !page.isLeaf() || inclusive != ascending);
         if (page.isLeaf()) {
-            return ascending ? page.keys.subList(at, size) : page.keys.subList(0, at).reversed();
+            return ascending
+                    ? page.keys.subList(at, size)
+                    : page.keys.subList(0, at).reversed();
         }
         List<byte[]> found = List.of();
         for (; found.isEmpty() && at >= 0 && at <= size; at += ascending ? 1 : -1) {
@@ -87,8 +91,9 @@ final class KeyIndex<M extends Comparable<? super M>> {
         int at = rank(page, key, true);
         if (page.isLeaf()) {
             if (at > 0 && decode(page.keys.get(at - 1)).compareTo(key) == 0) {
-                throw new IllegalArgumentException("two keys of the sorted map '%s' compare as equal, but have different bytes"
-                        .formatted(state.name()));
+                throw new IllegalArgumentException(
+                        "two keys of the sorted map '%s' compare as equal, but have different bytes"
+                                .formatted(state.name()));
             }
             page.keys.add(at, Codecs.encode(state.keyCodec(), key));
             write(number, page);

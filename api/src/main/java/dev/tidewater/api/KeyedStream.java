@@ -86,7 +86,9 @@ public final class KeyedStream<K, V> {
     /// ends it.
     public <R> KeyedStream<K, R> process(String name, KeyedFunction<K, V, R> function, TimeToLive... expiring) {
         KeyedFunction<K, V, R> whole =
-                expiring.length == 0 && !function.states().contains(Timeouts.STATE) ? function : new Expiring<>(function, List.of(expiring), flow.isOfFirstFormat);
+                expiring.length == 0 && !function.states().contains(Timeouts.STATE)
+                        ? function
+                        : new Expiring<>(function, List.of(expiring), flow.isOfFirstFormat);
         return flow.add(id -> new Node.Keyed(id, node, name, erase(whole)));
     }
 

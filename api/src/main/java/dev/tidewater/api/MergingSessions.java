@@ -38,10 +38,18 @@ final class MergingSessions<K, V, A> implements KeyedFunction<K, V, Either<Revis
         this.aggregate = aggregate;
         this.merge = aggregate.merge();
         this.copy = Copies.by(aggregate.codec());
-        this.byStart = new SortedMapState<>("sessions", Codecs.longs(), Codecs.mapped(
-                Stamped.codec(KeptTotal.codec(aggregate.codec())),
-                stored -> new Session<>(stored.stamp(), stored.value().closingMs(), stored.value().isSent(), stored.value().total()),
-                session -> new Stamped<>(session.endMs, new KeptTotal<>(session.closingMs, session.isSent, session.total))));
+        this.byStart = new SortedMapState<>(
+                "sessions",
+                Codecs.longs(),
+                Codecs.mapped(
+                        Stamped.codec(KeptTotal.codec(aggregate.codec())),
+                        stored -> new Session<>(
+                                stored.stamp(),
+                                stored.value().closingMs(),
+                                stored.value().isSent(),
+                                stored.value().total()),
+                        session -> new Stamped<>(
+                                session.endMs, new KeptTotal<>(session.closingMs, session.isSent, session.total))));
     }
 
     @Override
@@ -127,6 +135,7 @@ final class MergingSessions<K, V, A> implements KeyedFunction<K, V, Either<Revis
 
     private Either<Revision<A>, V> revision(long startMs, Session<A> session, boolean isWithdrawal) {
         A total = isWithdrawal ? copy.apply(session.total) : session.total;
-        return new Either.Left<>(new Revision<>(new Windowed<>(startMs, session.endMs, session.closingMs, total), isWithdrawal));
+        return new Either.Left<>(
+                new Revision<>(new Windowed<>(startMs, session.endMs, session.closingMs, total), isWithdrawal));
     }
 }

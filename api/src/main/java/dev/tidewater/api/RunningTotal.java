@@ -16,7 +16,9 @@ record RunningTotal<K, V, A>(Aggregate<V, A> aggregate, ValueState<A> state) imp
     @Override
     public void onEvent(V value, Context<K, A> context) {
         A before = context.get(state);
-        A total = before == null ? aggregate.first().apply(value) : aggregate.add().apply(before, value);
+        A total = before == null
+                ? aggregate.first().apply(value)
+                : aggregate.add().apply(before, value);
         context.put(state, total);
         context.emit(total);
     }

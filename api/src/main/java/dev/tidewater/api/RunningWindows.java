@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/// Windows that keep their totals once they have closed. A window's start is the tag of the timers that send it, and of
-/// the one that forgets it.
+/// Windows that keep their totals once they have closed. A window's start is the tag of the timers that send it, and
+/// of the one that forgets it.
 final class RunningWindows<K, V, A> implements KeyedFunction<K, V, Either<Windowed<A>, V>>, Settled, OwnTimers {
     private final Windows<V> windows;
     private final FixedWindowing<K, V, A> windowing;

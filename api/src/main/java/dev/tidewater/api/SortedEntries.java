@@ -99,7 +99,9 @@ public final class SortedEntries<M extends Comparable<? super M>, T> implements 
         }
 
         private boolean turnPage() {
-            List<M> page = index.beyond(position, !hasBegun, ascending).stream().takeWhile(isWanted).toList();
+            List<M> page = index.beyond(position, !hasBegun, ascending).stream()
+                    .takeWhile(isWanted)
+                    .toList();
             if (page.isEmpty()) {
                 return false;
             }

@@ -15,7 +15,8 @@ public final class SortedMapState<M extends Comparable<? super M>, T> implements
     public SortedMapState(String name, Codec<M> keyCodec, Codec<T> codec) {
         Codec<Either<M, Long>> entryOrPage = new EitherCodec<>(keyCodec, Codecs.longs());
         Codec<M> keys = Codecs.mapped(entryOrPage, key -> ((Either.Left<M, Long>) key).value(), Either.Left::new);
-        Codec<Long> numbers = Codecs.mapped(entryOrPage, key -> ((Either.Right<M, Long>) key).value(), Either.Right::new);
+        Codec<Long> numbers =
+                Codecs.mapped(entryOrPage, key -> ((Either.Right<M, Long>) key).value(), Either.Right::new);
         this.declared = new MapState<>(name, keyCodec, codec);
         this.entries = new MapState<>(name, keys, codec);
         this.undecoded = new MapState<>(name, keys, Codecs.bytes());

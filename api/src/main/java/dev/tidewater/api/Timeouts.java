@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /// Timers that can be moved and cancelled. See [Context#setTimeout].
 ///
-/// A timeout is an entry and a timer. To postpone or cancel it changes only the entry, and a timer that fires too early
-/// is set again. So a timeout that every event puts off holds two items, however many events there are.
+/// A timeout is an entry and a timer. To postpone or cancel it changes only the entry, and a timer that fires too
+/// early is set again. So a timeout that every event puts off holds two items, however many events there are.
 public final class Timeouts {
     /// Its timers have the tags from here until [TimeToLive#LEAST_TAG]. Those of expiry lie below.
     static final long FIRST_TAG = TimeToLive.LEAST_TAG - (1L << 61);
@@ -53,7 +53,9 @@ public final class Timeouts {
 
     static OptionalLong dueMs(Context<?, ?> context, long tag) {
         Timeout timeout = context.get(BY_TAG, tag);
-        return timeout == null || timeout.dueMs <= context.timeMs() ? OptionalLong.empty() : OptionalLong.of(timeout.dueMs);
+        return timeout == null || timeout.dueMs <= context.timeMs()
+                ? OptionalLong.empty()
+                : OptionalLong.of(timeout.dueMs);
     }
 
     /// One whose timer is certain to fire yet. A call that was rejected leaves an entry without a timer.

@@ -48,7 +48,9 @@ final class WindowJoining<K, L, R>
             context.emit(new Either.Right<>(either));
             return;
         }
-        for (long startMs = ownMs - Math.floorMod(ownMs, windows.slideMs); startMs + windows.sizeMs > ownMs; startMs -= windows.slideMs) {
+        for (long startMs = ownMs - Math.floorMod(ownMs, windows.slideMs);
+                startMs + windows.sizeMs > ownMs;
+                startMs -= windows.slideMs) {
             long endMs = startMs + windows.sizeMs;
             if (endMs + graceMs <= nowMs) {
                 context.emit(new Either.Right<>(either));

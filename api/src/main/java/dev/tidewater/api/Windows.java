@@ -68,7 +68,8 @@ public final class Windows<V> {
             throw new IllegalArgumentException("a window's size (%d ms) must be 1 to %d times its slide (%d ms)"
                     .formatted(sizeMs, MAX_OVERLAP, slideMs));
         }
-        return new Windows<>(sizeMs, slideMs, null, _ -> (_, endMs, _) -> endMs, OptionalLong.of(0), "their end in logical time");
+        return new Windows<>(
+                sizeMs, slideMs, null, _ -> (_, endMs, _) -> endMs, OptionalLong.of(0), "their end in logical time");
     }
 
     /// Places each value by a time of its own, and closes a window `grace` after logical time reaches its end.
@@ -87,7 +88,8 @@ public final class Windows<V> {
                 slideMs,
                 timeMs,
                 rules -> rules >= Rules.FIFTH ? fromEnd : fromOpening,
-                OptionalLong.of(graceMs), "a grace of " + graceMs + " ms");
+                OptionalLong.of(graceMs),
+                "a grace of " + graceMs + " ms");
     }
 
     /// Places each value by a time of its own, and closes windows by a rule.

@@ -14,9 +14,9 @@ import dev.tidewater.sim.world.Dice;
 import dev.tidewater.testkit.workload.OperatorsJob;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /// What one run is made of.

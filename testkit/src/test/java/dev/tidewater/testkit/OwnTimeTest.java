@@ -127,19 +127,20 @@ class OwnTimeTest {
         List<String> seen = feed(tester(in -> in.runningWindow("w", windows, ofMillis(LATENESS_MS), ALL)), seed);
 
         List<String> expected = new ArrayList<>();
-        Stream.iterate(-200L, startMs -> startMs < END_MS, startMs -> startMs + 20).forEach(startMs -> {
-            long closingMs = -1;
-            for (Sent sent : admitted) {
-                if (sent.ownMs >= startMs && sent.ownMs < startMs + 50 && sent.atMs >= closingMs) {
-                    closingMs = (sent.atMs < startMs + 65 ? startMs + 50 : sent.atMs) + 15;
-                    List<Long> all = byOwnTime(closingMs - 1)
-                            .map(Sent::ownMs)
-                            .filter(ownMs -> ownMs >= startMs && ownMs < startMs + 50)
-                            .toList();
-                    expected.add(new Windowed<>(startMs, startMs + 50, closingMs, all) + "@" + closingMs);
-                }
-            }
-        });
+        Stream.iterate(-200L, startMs -> startMs < END_MS, startMs -> startMs + 20)
+                .forEach(startMs -> {
+                    long closingMs = -1;
+                    for (Sent sent : admitted) {
+                        if (sent.ownMs >= startMs && sent.ownMs < startMs + 50 && sent.atMs >= closingMs) {
+                            closingMs = (sent.atMs < startMs + 65 ? startMs + 50 : sent.atMs) + 15;
+                            List<Long> all = byOwnTime(closingMs - 1)
+                                    .map(Sent::ownMs)
+                                    .filter(ownMs -> ownMs >= startMs && ownMs < startMs + 50)
+                                    .toList();
+                            expected.add(new Windowed<>(startMs, startMs + 50, closingMs, all) + "@" + closingMs);
+                        }
+                    }
+                });
         assertThat(seen).containsExactlyInAnyOrderElementsOf(expected);
     }
 
@@ -155,22 +156,24 @@ class OwnTimeTest {
     @Test
     void wrongClocksHoldNothing() {
         JobTester tester = tester(OwnTimeTest::sessions);
-        Stream.of(Long.MIN_VALUE, 86_400_001L, Long.MAX_VALUE).forEach(ownMs -> Jobs.sendAt(tester, 0, ownMs.toString()));
+        Stream.of(Long.MIN_VALUE, 86_400_001L, Long.MAX_VALUE)
+                .forEach(ownMs -> Jobs.sendAt(tester, 0, ownMs.toString()));
         assertThat(Jobs.seen(tester, "late")).hasSize(3);
         assertThat(tester.stateSize()).isZero();
     }
 
     @Test
     void aRejectedResultIsNotWithdrawnAndAReaderCannotChangeASession() {
-        JobTester tester = Jobs.tester(in -> sessions(in.map(Long::parseLong)).results().map(revision -> {
-            List<Long> all = revision.session().value();
-            if (all.size() == 1) {
-                throw new IllegalArgumentException("too short");
-            }
-            String text = (revision.isWithdrawal() ? "-" : "+") + all;
-            all.clear();
-            return text;
-        }));
+        JobTester tester =
+                Jobs.tester(in -> sessions(in.map(Long::parseLong)).results().map(revision -> {
+                    List<Long> all = revision.session().value();
+                    if (all.size() == 1) {
+                        throw new IllegalArgumentException("too short");
+                    }
+                    String text = (revision.isWithdrawal() ? "-" : "+") + all;
+                    all.clear();
+                    return text;
+                }));
         Jobs.sendAt(tester, 0, "0");
         Jobs.sendAt(tester, 20, "1");
         Jobs.sendAt(tester, 40, "2");

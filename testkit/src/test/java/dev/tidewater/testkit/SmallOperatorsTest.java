@@ -25,7 +25,8 @@ class SmallOperatorsTest {
 
     @Test
     void flatMapGivesAnyNumberOfValues() {
-        JobTester tester = Jobs.tester(in -> in.flatMap("lines", text -> text.lines().toList()));
+        JobTester tester =
+                Jobs.tester(in -> in.flatMap("lines", text -> text.lines().toList()));
         Stream.of("a\nb", "", "c").forEach(text -> tester.send("in", "k", text));
         assertThat(Jobs.seen(tester, "out")).containsExactly("a@0", "b@0", "c@0");
     }
@@ -45,7 +46,8 @@ class SmallOperatorsTest {
     void aTopIsTheStartOfAllValuesSorted() {
         Comparator<String> byScore = Comparator.comparing(value -> Integer.parseInt(value.substring(1)));
         JobTester plain = Jobs.tester(in -> in.aggregate("top", Aggregate.top(4, byScore, TEXT)));
-        JobTester byId = Jobs.tester(in -> in.aggregate("top", Aggregate.top(4, byScore, value -> value.charAt(0), TEXT)));
+        JobTester byId =
+                Jobs.tester(in -> in.aggregate("top", Aggregate.top(4, byScore, value -> value.charAt(0), TEXT)));
         List<String> all = new ArrayList<>();
         List<String> tops = new ArrayList<>();
         List<String> topsById = new ArrayList<>();
@@ -56,7 +58,10 @@ class SmallOperatorsTest {
             List<String> sorted = all.stream().sorted(byScore.reversed()).toList();
             Set<Character> ids = new HashSet<>();
             tops.add(sorted.stream().limit(4).toList() + "@0");
-            topsById.add(sorted.stream().filter(value -> ids.add(value.charAt(0))).limit(4).toList() + "@0");
+            topsById.add(sorted.stream()
+                            .filter(value -> ids.add(value.charAt(0)))
+                            .limit(4)
+                            .toList() + "@0");
         }
         assertThat(Jobs.seen(plain, "out")).isEqualTo(tops);
         assertThat(Jobs.seen(byId, "out")).isEqualTo(topsById);
@@ -66,8 +71,10 @@ class SmallOperatorsTest {
     void aUnionHasEveryStreamInOrderOfTime() {
         JobTester tester = new JobTester(() -> Jobs.job(flow -> {
             var in = flow.source("in", TEXT, TEXT);
-            var counts = in.window("w", Windows.tumbling(ofMillis(5)), Aggregate.count()).map(count -> "n" + count.value());
-            flow.union("all", TEXT, TEXT, List.of(in, flow.source("more", TEXT, TEXT), counts, in)).sink("out", TEXT);
+            var counts = in.window("w", Windows.tumbling(ofMillis(5)), Aggregate.count())
+                    .map(count -> "n" + count.value());
+            flow.union("all", TEXT, TEXT, List.of(in, flow.source("more", TEXT, TEXT), counts, in))
+                    .sink("out", TEXT);
         }));
         tester.send("more", "k", "a");
         Jobs.sendAt(tester, 1, "b");
@@ -80,11 +87,15 @@ class SmallOperatorsTest {
     private static JobTester windowJoin(Windows<Either<Long, Long>> windows) {
         return new JobTester(() -> Jobs.job(flow -> {
             var left = flow.source("left", TEXT, LONGS).byKey(LONGS);
-            var pairs = flow.windowJoin("j", TEXT, left, flow.source("right", TEXT, LONGS).byKey(LONGS), windows);
+            var pairs = flow.windowJoin(
+                    "j", TEXT, left, flow.source("right", TEXT, LONGS).byKey(LONGS), windows);
             pairs.results()
-                    .map(pair -> pair.startMs() + ":" + pair.value().left() + "," + pair.value().right())
+                    .map(pair -> pair.startMs() + ":" + pair.value().left() + ","
+                            + pair.value().right())
                     .sink("out", TEXT);
-            pairs.late().map(either -> either.fold(String::valueOf, String::valueOf)).sink("late", TEXT);
+            pairs.late()
+                    .map(either -> either.fold(String::valueOf, String::valueOf))
+                    .sink("late", TEXT);
         }));
     }
 
@@ -111,7 +122,8 @@ class SmallOperatorsTest {
                 for (Sent other : earlier) {
                     if (isOpen && sent.isIn(startMs) && other.isIn(startMs) && !other.topic.equals(sent.topic)) {
                         boolean isLeft = sent.topic.equals("left");
-                        pairs.add(startMs + ":" + (isLeft ? sent : other).ownMs + "," + (isLeft ? other : sent).ownMs + "@" + nowMs);
+                        pairs.add(startMs + ":" + (isLeft ? sent : other).ownMs + "," + (isLeft ? other : sent).ownMs
+                                + "@" + nowMs);
                     }
                 }
             }

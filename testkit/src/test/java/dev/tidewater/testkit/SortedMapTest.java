@@ -23,10 +23,13 @@ import org.junit.jupiter.api.Test;
 
 class SortedMapTest {
     private final AtomicInteger keysDecoded = new AtomicInteger();
-    private final Codec<Long> counted = Codecs.mapped(Codecs.longs(), key -> {
-        keysDecoded.incrementAndGet();
-        return key;
-    }, key -> key);
+    private final Codec<Long> counted = Codecs.mapped(
+            Codecs.longs(),
+            key -> {
+                keysDecoded.incrementAndGet();
+                return key;
+            },
+            key -> key);
     private final SortedMapState<Long, String> state = new SortedMapState<>("map", counted, TEXT);
     private final JobTester tester = Jobs.tester(in -> in.process("p", Jobs.function(this::obey, state)));
 
@@ -38,7 +41,9 @@ class SortedMapTest {
         switch (words[0]) {
             case "put" -> LongStream.range(from, to).forEach(key -> map.put(2 * key, command));
             case "remove" -> map.between(2 * from, 2 * to).forEach(entry -> map.remove(entry.getKey()));
-            default -> context.emit(show(map.between(from, to), map, map.descending(), map.from(from), map.descendingFrom(to)) + map.get(from));
+            default ->
+                context.emit(show(map.between(from, to), map, map.descending(), map.from(from), map.descendingFrom(to))
+                        + map.get(from));
         }
     }
 
@@ -46,7 +51,8 @@ class SortedMapTest {
         List<Object> shown = new ArrayList<>();
         whole.forEach(shown::add);
         for (Iterable<?> entries : starts) {
-            shown.add(StreamSupport.stream(entries.spliterator(), false).limit(40).toList());
+            shown.add(
+                    StreamSupport.stream(entries.spliterator(), false).limit(40).toList());
         }
         return shown.toString();
     }
@@ -69,11 +75,12 @@ class SortedMapTest {
             }
             tester.send("in", "k", "read " + from + " " + to);
             expected.add(show(
-                    model.subMap(from, to).entrySet(),
-                    model.entrySet(),
-                    model.descendingMap().entrySet(),
-                    model.tailMap(from).entrySet(),
-                    model.descendingMap().tailMap(to).entrySet()) + model.get(from));
+                            model.subMap(from, to).entrySet(),
+                            model.entrySet(),
+                            model.descendingMap().entrySet(),
+                            model.tailMap(from).entrySet(),
+                            model.descendingMap().tailMap(to).entrySet())
+                    + model.get(from));
         }
         tester.send("in", "k", "remove -9999 9999");
 

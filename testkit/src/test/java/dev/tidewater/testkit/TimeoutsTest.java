@@ -81,6 +81,7 @@ class TimeoutsTest {
         JobTester undeclared = new JobTester(TimeoutsTest::job);
         undeclared.send("in", "k", "set 0 10");
         assertThat(undeclared.rejects()).singleElement().asString().contains("Timeouts.STATE");
-        assertThatThrownBy(() -> undeclared.upgrade(() -> job(Timeouts.STATE))).hasMessageContaining("may have any tag");
+        assertThatThrownBy(() -> undeclared.upgrade(() -> job(Timeouts.STATE)))
+                .hasMessageContaining("may have any tag");
     }
 }

@@ -169,6 +169,9 @@ final class Program {
             muted.put(number, new KeyedOperator(layout.graph(), node, step, true, _ -> {}));
         }
         if (!(node.function() instanceof FixedWindows<?, ?> function)) {
+            boolean shares = node.function() instanceof OwnTimers builtIn && builtIn.sharesValues();
+            sharesValues |= shares;
+            recordsShareValues |= shares;
             return operator;
         }
         int state = operator.numberOf(node.function().states().getFirst());

@@ -4,11 +4,11 @@ import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.MapState;
+import dev.tidewater.api.SortedMapState;
 import dev.tidewater.api.State;
 import dev.tidewater.api.StateWriter;
 import dev.tidewater.api.StateWriter.Timer;
 import dev.tidewater.api.TableView;
-import dev.tidewater.api.SortedMapState;
 import dev.tidewater.api.TimeToLive;
 import dev.tidewater.api.Timeouts;
 import dev.tidewater.api.ValueState;
@@ -106,7 +106,9 @@ final class KeyState<K> implements Context<K, Void> {
 
             @Override
             public List<Timer> timeouts() {
-                Set<Long> tags = values.containsKey(Timeouts.STATE.name()) ? entries(Timeouts.STATE).keySet() : Set.of();
+                Set<Long> tags = values.containsKey(Timeouts.STATE.name())
+                        ? entries(Timeouts.STATE).keySet()
+                        : Set.of();
                 return tags.stream()
                         .flatMap(tag -> timeoutMs(tag).stream().mapToObj(dueMs -> new Timer(dueMs, tag)))
                         .toList();
@@ -116,7 +118,8 @@ final class KeyState<K> implements Context<K, Void> {
             public List<Timer> timers() {
                 return timers.stream()
                         .filter(timer -> !(operator.function() instanceof OwnTimers own && own.isOwnTimer(timer.tag())))
-.filter(timer -> !(operator.function() instanceof ExpiringStates) || timer.tag() >= TimeToLive.LEAST_TAG)
+                        .filter(timer ->
+                                !(operator.function() instanceof ExpiringStates) || timer.tag() >= TimeToLive.LEAST_TAG)
                         .toList();
             }
         };

@@ -180,13 +180,16 @@ public final class SavepointDump {
         switch (state) {
             case ValueState<?> single -> put(line, "value", value.value(), single.codec());
             case MapState<?, ?> map -> putEntry(line, value, map.keyCodec(), map.codec());
-            case SortedMapState<?, ?> sorted when sorted.isEntry(value.entry().toArray()) ->
-                putEntry(line, value, sorted.stored().keyCodec(), sorted.stored().codec());
+            case SortedMapState<?, ?> sorted
+            when sorted.isEntry(value.entry().toArray()) ->
+                putEntry(
+                        line, value, sorted.stored().keyCodec(), sorted.stored().codec());
             case null, default -> putEntry(line, value, null, null);
         }
     }
 
-    private void putEntry(Map<String, @Nullable Object> line, Item.Value value, @Nullable Codec<?> keys, @Nullable Codec<?> values) {
+    private void putEntry(
+            Map<String, @Nullable Object> line, Item.Value value, @Nullable Codec<?> keys, @Nullable Codec<?> values) {
         if (keys != null || value.entry().length() > 0) {
             put(line, "entry", value.entry(), keys);
         }

@@ -101,8 +101,10 @@ public record Traffic(Layout layout, Values values, int keys, int perSecond, dou
     /// For the job that goes by its values' own times, many of which are late.
     public static Traffic drawForOwnTime(Dice dice) {
         int unitMs = dice.oneOf(10, 50, 200);
-        Values values = (each, wallMs) -> OperatorsJob.value(wallMs + unitMs - each.below(25 * unitMs), each.below(256));
-        return draw(dice, Flow.graphOf(new OwnTimeJob(), Map.of("unit", unitMs + "ms")), null, values).ofNewJob(Map.of());
+        Values values =
+                (each, wallMs) -> OperatorsJob.value(wallMs + unitMs - each.below(25 * unitMs), each.below(256));
+        return draw(dice, Flow.graphOf(new OwnTimeJob(), Map.of("unit", unitMs + "ms")), null, values)
+                .ofNewJob(Map.of());
     }
 
     /// For the job that reads and writes whole records.

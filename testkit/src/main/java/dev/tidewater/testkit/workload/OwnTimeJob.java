@@ -20,10 +20,12 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 
-/// Uses the operators that revise their results, timeouts, a sorted map, a window join and a union. It takes the orders
-/// of [OperatorsJob], and its totals are hashes likewise.
+/// Uses the operators that revise their results, timeouts, a sorted map, a window join and a union. It takes the
+/// orders of [OperatorsJob], and its totals are hashes likewise.
 public final class OwnTimeJob implements Job {
     private static final Aggregate<Long, Long> HASH = Aggregate.merging(VALUES, value -> value, OperatorsJob::stir);
+    private static final Aggregate<long[], Long> TAKING =
+            Aggregate.merging(VALUES, order -> order[0]++, OperatorsJob::stir);
 
     @Override
     public String name() {
@@ -41,12 +43,20 @@ public final class OwnTimeJob implements Job {
         sessions.results()
                 .map(revision -> stir(OperatorsJob.sum(revision.session()), revision.isWithdrawal() ? 1 : 0))
                 .sink("own-time.sessions", VALUES);
-        var windows = orders.runningWindow("windows", sliding.byOwnTime(OperatorsJob::timeOf, unit), lateness, HASH);
+        // Nothing else in this stage shares a value, and each window changes the one that it is given.
+        var windows = orders.keyBy("sliding", order -> "s" + idOf(order) % 16, KEYS, VALUES)
+                .map(order -> new long[] {order})
+                .runningWindow(
+                        "windows", sliding.byOwnTime(order -> OperatorsJob.timeOf(order[0]), unit), lateness, TAKING);
         windows.results().map(OperatorsJob::sum).sink("own-time.windows", VALUES);
 
         var sorted = orders.flatMap("parts", order -> List.of(order, -order, stir(order, 1)))
                 .process("sorted", new Sorter(unit.toMillis()));
-        flow.union("all", KEYS, VALUES, List.of(sorted, sessions.late(), windows.late()))
+        flow.union(
+                        "all",
+                        KEYS,
+                        VALUES,
+                        List.of(sorted, sessions.late(), windows.late().map(order -> order[0])))
                 .aggregate("top", Aggregate.top(3, Comparator.naturalOrder(), VALUES), lateness)
                 .map(top -> top.stream().reduce(0L, OperatorsJob::stir))
                 .aggregate("trail", HASH)
@@ -58,7 +68,8 @@ public final class OwnTimeJob implements Job {
         var rights = orders.filter(order -> idOf(order) >= 192).byKey(VALUES);
         flow.windowJoin("pairs", KEYS, lefts, rights, joined)
                 .results()
-                .map(pair -> stir(pair.startMs(), stir(pair.value().left(), pair.value().right())))
+                .map(pair -> stir(
+                        pair.startMs(), stir(pair.value().left(), pair.value().right())))
                 .sink("own-time.pairs", VALUES);
     }
 

@@ -1,8 +1,9 @@
 package dev.tidewater.examples.nexmark;
 
 import static dev.tidewater.api.Codecs.json;
-import static dev.tidewater.examples.nexmark.NexmarkJob.ID;
 import static dev.tidewater.examples.nexmark.NexmarkJob.BID;
+import static dev.tidewater.examples.nexmark.NexmarkJob.ID;
+
 import dev.tidewater.api.Aggregate;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
@@ -11,10 +12,10 @@ import dev.tidewater.api.Windowed;
 import dev.tidewater.api.Windows;
 import dev.tidewater.examples.nexmark.proto.Bid;
 import dev.tidewater.examples.nexmark.proto.HotItems;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import java.time.Duration;
 
 /// The queries over windows of bids. All but the sessions go by logical time.
 final class BidWindows {
@@ -30,8 +31,7 @@ final class BidWindows {
 
     /// Query 5: which auctions had the most bids in each sliding window?
     static void hotItems(KeyedStream<Long, Bid> bids, Duration window, Duration slide) {
-        bids
-                .window("bids", Windows.sliding(window, slide), Aggregate.count())
+        bids.window("bids", Windows.sliding(window, slide), Aggregate.count())
                 .mapWithKey((auction, count) -> HotItems.newBuilder()
                         .setStartMs(count.startMs())
                         .setBids(count.value())

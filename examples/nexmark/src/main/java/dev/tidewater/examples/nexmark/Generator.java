@@ -58,16 +58,19 @@ public final class Generator {
             Auction.Builder auction = Auction.newBuilder()
                     .setId(auctions++)
                     .setSeller(pick(people, 1000, 0.75))
-                    .setCategory(random.nextInt(10, 15)).setLastsMs(random.nextLong(1, 20_000));
+                    .setCategory(random.nextInt(10, 15))
+                    .setLastsMs(random.nextLong(1, 20_000));
             return padded(485).setAuction(auction).build();
         }
         Bid.Builder bid = Bid.newBuilder()
                 .setAuction(pick(auctions, 100, 0.5))
                 .setBidder(pick(people, 1000, 0.75))
                 .setPrice(Math.round(Math.pow(10, random.nextDouble(2, 8))))
-.setAtMs(nowMs - random.nextLong(MOST_LATE_MS))
-.setChannel(CHANNELS.get(random.nextInt(CHANNELS.size())))
-.setUrl("https://example.com/a" + random.nextInt(10) + "/b" + random.nextInt(10) + "/c" + random.nextInt(10) + "/item?q=1" + (random.nextInt(10) == 0 ? "" : "&channel_id=" + random.nextInt(100)));
+                .setAtMs(nowMs - random.nextLong(MOST_LATE_MS))
+                .setChannel(CHANNELS.get(random.nextInt(CHANNELS.size())))
+                .setUrl("https://example.com/a" + random.nextInt(10) + "/b" + random.nextInt(10) + "/c"
+                        + random.nextInt(10) + "/item?q=1"
+                        + (random.nextInt(10) == 0 ? "" : "&channel_id=" + random.nextInt(100)));
         return padded(18).setBid(bid).build();
     }
 

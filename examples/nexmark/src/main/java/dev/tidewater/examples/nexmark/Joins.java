@@ -1,10 +1,11 @@
 package dev.tidewater.examples.nexmark;
 
 import static dev.tidewater.api.Codecs.json;
-import static dev.tidewater.examples.nexmark.NexmarkJob.ID;
-import static dev.tidewater.examples.nexmark.NexmarkJob.BID;
 import static dev.tidewater.examples.nexmark.NexmarkJob.AUCTION;
+import static dev.tidewater.examples.nexmark.NexmarkJob.BID;
+import static dev.tidewater.examples.nexmark.NexmarkJob.ID;
 import static dev.tidewater.examples.nexmark.NexmarkJob.PERSON;
+
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Flow;
@@ -15,8 +16,8 @@ import dev.tidewater.examples.nexmark.proto.Bid;
 import dev.tidewater.examples.nexmark.proto.LocalItem;
 import dev.tidewater.examples.nexmark.proto.NewSeller;
 import dev.tidewater.examples.nexmark.proto.Person;
-import java.util.Set;
 import java.time.Duration;
+import java.util.Set;
 
 /// The queries that join two streams, or a stream and a table.
 final class Joins {
@@ -36,15 +37,27 @@ final class Joins {
         var locals = people.filter(person -> LOCAL_STATES.contains(person.getState()));
         var items = auctions.filter(auction -> auction.getCategory() == 10);
         flow.joinUnbounded("sellers", ID, locals.byKey(PERSON), items.by(Auction::getSeller, AUCTION))
-                .map(pair -> LocalItem.newBuilder().setSeller(pair.left()).setAuction(pair.right().getId()).build())
+                .map(pair -> LocalItem.newBuilder()
+                        .setSeller(pair.left())
+                        .setAuction(pair.right().getId())
+                        .build())
                 .sink("nexmark.local-items", LOCAL_ITEM);
     }
 
     /// Query 8: who both registered and opened an auction in the same window?
-    static void newSellers(Flow flow, KeyedStream<Long, Person> people, KeyedStream<Long, Auction> auctions, Duration window) {
-        flow.windowJoin("sellers", ID, people.byKey(PERSON), auctions.by(Auction::getSeller, AUCTION), Windows.tumbling(window))
+    static void newSellers(
+            Flow flow, KeyedStream<Long, Person> people, KeyedStream<Long, Auction> auctions, Duration window) {
+        flow.windowJoin(
+                        "sellers",
+                        ID,
+                        people.byKey(PERSON),
+                        auctions.by(Auction::getSeller, AUCTION),
+                        Windows.tumbling(window))
                 .results()
-                .map(pair -> NewSeller.newBuilder().setStartMs(pair.startMs()).setPerson(pair.value().left()).build())
+                .map(pair -> NewSeller.newBuilder()
+                        .setStartMs(pair.startMs())
+                        .setPerson(pair.value().left())
+                        .build())
                 .dropRepeats("once", NewSeller::getStartMs, Codecs.longs(), window)
                 .sink("nexmark.new-sellers", NEW_SELLER);
     }
@@ -52,7 +65,11 @@ final class Joins {
     /// Query 13: each bid with its row of a side table.
     static void labelled(Flow flow, KeyedStream<Long, Bid> bids) {
         var labels = flow.sharedTable("nexmark.labels", ID, Codecs.strings());
-        bids.join("labels", labels, (auction, _) -> auction % 10_000, (bid, label) -> new Labelled(bid.getBidder(), bid.getPrice(), label))
+        bids.join(
+                        "labels",
+                        labels,
+                        (auction, _) -> auction % 10_000,
+                        (bid, label) -> new Labelled(bid.getBidder(), bid.getPrice(), label))
                 .sink("nexmark.labelled", json(Labelled.class));
     }
 
@@ -60,7 +77,10 @@ final class Joins {
     static void expanded(Flow flow, KeyedStream<Long, Bid> bids, KeyedStream<Long, Auction> auctions) {
         var items = auctions.filter(auction -> auction.getCategory() == 10);
         flow.joinUnbounded("auctions", ID, bids.byKey(BID), items.byKey(AUCTION))
-                .map(pair -> new Expanded(pair.left().getBidder(), pair.left().getPrice(), pair.right().getSeller()))
+                .map(pair -> new Expanded(
+                        pair.left().getBidder(),
+                        pair.left().getPrice(),
+                        pair.right().getSeller()))
                 .sink("nexmark.expanded", json(Expanded.class));
     }
 }

@@ -35,7 +35,8 @@ public final class NexmarkJob implements Job {
             case "2" -> Projections.selected(bids(events));
             case "3" -> Joins.localItems(flow, people(events), auctions(events));
             case "4" -> Sales.byCategory(events);
-            case "5" -> BidWindows.hotItems(bids(events), window(params), params.duration("slide", Duration.ofSeconds(2)));
+            case "5" ->
+                BidWindows.hotItems(bids(events), window(params), params.duration("slide", Duration.ofSeconds(2)));
             case "6" -> Sales.bySeller(events);
             case "7" -> BidWindows.highestBids(bids(events), window(params));
             case "8" -> Joins.newSellers(flow, people(events), auctions(events), window(params));

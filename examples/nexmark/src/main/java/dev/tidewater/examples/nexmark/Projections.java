@@ -2,14 +2,15 @@ package dev.tidewater.examples.nexmark;
 
 import static dev.tidewater.api.Codecs.json;
 import static dev.tidewater.examples.nexmark.NexmarkJob.BID;
+
 import dev.tidewater.api.KeyedStream;
 import dev.tidewater.examples.nexmark.proto.Bid;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.stream.Stream;
 import java.util.regex.Pattern;
-import java.math.BigDecimal;
+import java.util.stream.Stream;
 
 /// The queries that look at one bid at a time. Their results are keyed by the auction.
 final class Projections {
@@ -42,7 +43,11 @@ final class Projections {
 
     /// Query 14: the bids of 1 to 50 million euros, with their time of day and how often their URL has the letter c.
     static void calculated(KeyedStream<Long, Bid> bids) {
-        bids.map(bid -> new Calculated(bid.getBidder(), euros(bid), timeOfDay(Reports.timeOf(bid).getHour()), bid.getUrl().chars().filter(letter -> letter == 'c').count()))
+        bids.map(bid -> new Calculated(
+                        bid.getBidder(),
+                        euros(bid),
+                        timeOfDay(Reports.timeOf(bid).getHour()),
+                        bid.getUrl().chars().filter(letter -> letter == 'c').count()))
                 .filter(bid -> bid.price.doubleValue() > 1e6 && bid.price.doubleValue() < 5e7)
                 .sink("nexmark.calculated", json(Calculated.class));
     }
@@ -56,7 +61,13 @@ final class Projections {
 
     /// Query 21: each bid whose channel has an id, by its name or in its URL.
     static void channelIds(KeyedStream<Long, Bid> bids) {
-        bids.flatMap("ids", bid -> channelId(bid).map(id -> new ChannelId(bid.getBidder(), bid.getPrice(), bid.getChannel(), id)).stream().toList())
+        bids.flatMap(
+                        "ids",
+                        bid ->
+                                channelId(bid)
+                                        .map(id -> new ChannelId(bid.getBidder(), bid.getPrice(), bid.getChannel(), id))
+                                        .stream()
+                                        .toList())
                 .sink("nexmark.channel-ids", json(ChannelId.class));
     }
 
@@ -64,12 +75,20 @@ final class Projections {
         int known = KNOWN_CHANNELS.indexOf(bid.getChannel().toLowerCase(Locale.ROOT));
         return known >= 0
                 ? Optional.of(String.valueOf(known))
-                : CHANNEL_ID.matcher(bid.getUrl()).results().map(match -> match.group(1)).findFirst();
+                : CHANNEL_ID
+                        .matcher(bid.getUrl())
+                        .results()
+                        .map(match -> match.group(1))
+                        .findFirst();
     }
 
     /// Query 22: the first three directories of each bid's URL.
     static void directories(KeyedStream<Long, Bid> bids) {
-        bids.map(bid -> new Directories(bid.getBidder(), bid.getPrice(), bid.getChannel(), Stream.of(bid.getUrl().split("/")).skip(3).limit(3).toList()))
+        bids.map(bid -> new Directories(
+                        bid.getBidder(),
+                        bid.getPrice(),
+                        bid.getChannel(),
+                        Stream.of(bid.getUrl().split("/")).skip(3).limit(3).toList()))
                 .sink("nexmark.directories", json(Directories.class));
     }
 }

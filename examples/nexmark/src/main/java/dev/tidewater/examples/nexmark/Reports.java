@@ -1,8 +1,9 @@
 package dev.tidewater.examples.nexmark;
 
 import static dev.tidewater.api.Codecs.json;
-import static java.util.Objects.requireNonNullElse;
 import static dev.tidewater.examples.nexmark.NexmarkJob.BID;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tidewater.api.Aggregate;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
@@ -13,15 +14,15 @@ import dev.tidewater.api.Measure;
 import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.examples.nexmark.proto.Bid;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.Comparator;
-import java.util.Collections;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.LocalDateTime;
 
 /// The queries that give a running result after each bid. Days are those of the bids' own times, in UTC.
 final class Reports {
@@ -74,7 +75,15 @@ final class Reports {
                 Measure.sum("sum", Bid::getPrice));
         bids.keyBy("days", bid -> bid.getAuction() + "/" + dayOf(bid), Codecs.strings(), BID)
                 .aggregate("prices", measures, KEPT)
-                .map(all -> new Prices(all.get("bids"), all.get("rank1"), all.get("rank2"), all.get("rank3"), all.get("min"), all.get("max"), all.get("sum") / all.get("bids"), all.get("sum")))
+                .map(all -> new Prices(
+                        all.get("bids"),
+                        all.get("rank1"),
+                        all.get("rank2"),
+                        all.get("rank3"),
+                        all.get("min"),
+                        all.get("max"),
+                        all.get("sum") / all.get("bids"),
+                        all.get("sum")))
                 .sink("nexmark.prices", json(Prices.class));
     }
 
@@ -107,12 +116,13 @@ final class Reports {
             Map<String, Long> counts = new TreeMap<>(before.counts);
             for (String rank : List.of("", String.valueOf(rankOf(bid)))) {
                 counts.merge("bids" + rank, 1L, Long::sum);
-                new TreeMap<>(Map.of("bidders" + rank, bid.getBidder(), "auctions" + rank, bid.getAuction())).forEach((name, id) -> {
-                    if (context.get(SEEN, name + "/" + id) == null) {
-                        context.put(SEEN, name + "/" + id, bid.getAtMs());
-                        counts.merge(name, 1L, Long::sum);
-                    }
-                });
+                new TreeMap<>(Map.of("bidders" + rank, bid.getBidder(), "auctions" + rank, bid.getAuction()))
+                        .forEach((name, id) -> {
+                            if (context.get(SEEN, name + "/" + id) == null) {
+                                context.put(SEEN, name + "/" + id, bid.getAtMs());
+                                counts.merge(name, 1L, Long::sum);
+                            }
+                        });
             }
             String minute = "%tR".formatted(timeOf(bid));
             Statistics now = new Statistics(Collections.max(List.of(before.lastMinute, minute)), counts);

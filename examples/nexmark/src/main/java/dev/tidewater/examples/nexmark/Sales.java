@@ -1,8 +1,9 @@
 package dev.tidewater.examples.nexmark;
 
 import static dev.tidewater.api.Codecs.json;
-import static java.util.Objects.requireNonNull;
 import static dev.tidewater.examples.nexmark.NexmarkJob.ID;
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.api.Aggregate;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
@@ -42,7 +43,13 @@ final class Sales {
         events.process("auctions", new Auctioneer())
                 .keyBy("sellers", Sale::seller, ID, json(Sale.class))
                 .map(sale -> List.of(sale.price))
-                .aggregate("prices", Aggregate.reduce(Codecs.listOf(Codecs.longs()), (older, newest) -> Stream.concat(newest.stream(), older.stream()).limit(10).toList()))
+                .aggregate(
+                        "prices",
+                        Aggregate.reduce(
+                                Codecs.listOf(Codecs.longs()),
+                                (older, newest) -> Stream.concat(newest.stream(), older.stream())
+                                        .limit(10)
+                                        .toList()))
                 .map(prices -> prices.stream().reduce(0L, Long::sum) / prices.size())
                 .sink("nexmark.seller-prices", ID);
     }

@@ -1,16 +1,17 @@
 package dev.tidewater.examples.nexmark;
 
+import static dev.tidewater.api.Codecs.json;
+import static dev.tidewater.examples.nexmark.NexmarkJob.BID;
+import static dev.tidewater.examples.nexmark.NexmarkJob.ID;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
 import dev.tidewater.examples.nexmark.BidWindows.Activity;
 import dev.tidewater.examples.nexmark.Reports.Statistics;
 import dev.tidewater.examples.nexmark.Sales.Sale;
-import static dev.tidewater.api.Codecs.json;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.counting;
-import static dev.tidewater.examples.nexmark.NexmarkJob.ID;
-import static dev.tidewater.examples.nexmark.NexmarkJob.BID;
-import dev.tidewater.api.Codec;
-import dev.tidewater.api.Codecs;
 import dev.tidewater.examples.nexmark.proto.Auction;
 import dev.tidewater.examples.nexmark.proto.Bid;
 import dev.tidewater.examples.nexmark.proto.Event;
@@ -18,22 +19,24 @@ import dev.tidewater.examples.nexmark.proto.HotItems;
 import dev.tidewater.examples.nexmark.proto.LocalItem;
 import dev.tidewater.examples.nexmark.proto.NewSeller;
 import dev.tidewater.examples.nexmark.proto.Person;
-import java.util.List;
-import java.util.Set;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.stream.Stream;
-import java.time.Duration;
+import dev.tidewater.testkit.JobTester;
 import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import dev.tidewater.testkit.JobTester;
-import org.junit.jupiter.api.Test;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 
 /// Compares each query with a direct search of the same events, which come around a midnight.
+@Tag("slow")
 class NexmarkJobTest {
     private static final long STEP_MS = 10;
     private static final long DAY_MS = 86_400_000;
@@ -43,14 +46,20 @@ class NexmarkJobTest {
     private record At<T>(long ms, T it) {}
 
     private final Generator generator = new Generator(7);
-    private final List<At<Event>> events = Stream.iterate(START_MS, ms -> ms + STEP_MS).limit(4_000).map(ms -> new At<>(ms, generator.next(ms))).toList();
+    private final List<At<Event>> events = Stream.iterate(START_MS, ms -> ms + STEP_MS)
+            .limit(4_000)
+            .map(ms -> new At<>(ms, generator.next(ms)))
+            .toList();
     private final List<At<Person>> people = only(Event::hasPerson, Event::getPerson);
     private final List<At<Auction>> auctions = only(Event::hasAuction, Event::getAuction);
     private final List<At<Bid>> timedBids = only(Event::hasBid, Event::getBid);
     private final List<Bid> bids = timedBids.stream().map(At::it).toList();
 
     private <T> List<At<T>> only(Predicate<Event> kind, Function<Event, T> part) {
-        return events.stream().filter(event -> kind.test(event.it)).map(event -> new At<>(event.ms, part.apply(event.it))).toList();
+        return events.stream()
+                .filter(event -> kind.test(event.it))
+                .map(event -> new At<>(event.ms, part.apply(event.it)))
+                .toList();
     }
 
     @Test
@@ -60,7 +69,14 @@ class NexmarkJobTest {
 
     @Test
     void query1() {
-        check(1, "euros", ID, json(Projections.Euros.class), eachBid(_ -> true, bid -> new Projections.Euros(bid.getBidder(), BigDecimal.valueOf(bid.getPrice() * 908, 3))));
+        check(
+                1,
+                "euros",
+                ID,
+                json(Projections.Euros.class),
+                eachBid(
+                        _ -> true,
+                        bid -> new Projections.Euros(bid.getBidder(), BigDecimal.valueOf(bid.getPrice() * 908, 3))));
     }
 
     @Test
@@ -70,45 +86,101 @@ class NexmarkJobTest {
 
     @Test
     void query3() {
-        check(3, "local-items", ID, Joins.LOCAL_ITEM, people.stream().map(At::it)
-                .filter(person -> person.getState().matches("OR|ID|CA"))
-                .flatMap(person -> auctions.stream().map(At::it)
-                        .filter(auction -> auction.getSeller() == person.getId() && auction.getCategory() == 10)
-                        .map(auction -> Map.entry(person.getId(), LocalItem.newBuilder().setSeller(person).setAuction(auction.getId()).build()))));
+        check(
+                3,
+                "local-items",
+                ID,
+                Joins.LOCAL_ITEM,
+                people.stream()
+                        .map(At::it)
+                        .filter(person -> person.getState().matches("OR|ID|CA"))
+                        .flatMap(person -> auctions.stream()
+                                .map(At::it)
+                                .filter(auction -> auction.getSeller() == person.getId() && auction.getCategory() == 10)
+                                .map(auction -> Map.entry(
+                                        person.getId(),
+                                        LocalItem.newBuilder()
+                                                .setSeller(person)
+                                                .setAuction(auction.getId())
+                                                .build()))));
     }
 
     @Test
     void query4() {
-        check(4, "category-prices", ID, ID, running(sales().map(Map.Entry::getValue).toList(), Sale::category, NexmarkJobTest::average));
+        check(
+                4,
+                "category-prices",
+                ID,
+                ID,
+                running(sales().map(Map.Entry::getValue).toList(), Sale::category, NexmarkJobTest::average));
     }
 
     @Test
     void query5() {
-        check(5, "hot-items", ID, BidWindows.HOT_ITEMS, Stream.iterate(START_MS - 8_000, ms -> ms + 2_000).limit(24).map(startMs -> {
-            Map<Long, Long> counts = bidsIn(startMs, 10_000).collect(groupingBy(Bid::getAuction, TreeMap::new, counting()));
-            long most = Collections.max(counts.values());
-            counts.values().removeIf(count -> count < most);
-            return Map.entry(startMs, HotItems.newBuilder().setStartMs(startMs).setBids(most).addAllAuctions(counts.keySet()).build());
-        }));
+        check(
+                5,
+                "hot-items",
+                ID,
+                BidWindows.HOT_ITEMS,
+                Stream.iterate(START_MS - 8_000, ms -> ms + 2_000).limit(24).map(startMs -> {
+                    Map<Long, Long> counts =
+                            bidsIn(startMs, 10_000).collect(groupingBy(Bid::getAuction, TreeMap::new, counting()));
+                    long most = Collections.max(counts.values());
+                    counts.values().removeIf(count -> count < most);
+                    return Map.entry(
+                            startMs,
+                            HotItems.newBuilder()
+                                    .setStartMs(startMs)
+                                    .setBids(most)
+                                    .addAllAuctions(counts.keySet())
+                                    .build());
+                }));
     }
 
     @Test
     void query6() {
-        check(6, "seller-prices", ID, ID, running(sales().map(Map.Entry::getValue).toList(), Sale::seller, all -> average(all.subList(Math.max(0, all.size() - 10), all.size()))));
+        check(
+                6,
+                "seller-prices",
+                ID,
+                ID,
+                running(
+                        sales().map(Map.Entry::getValue).toList(),
+                        Sale::seller,
+                        all -> average(all.subList(Math.max(0, all.size() - 10), all.size()))));
     }
 
     @Test
     void query7() {
-        check(7, "highest-bids", ID, BID, windowStarts().flatMap(startMs -> bidsIn(startMs, 10_000)
-                .filter(bid -> bidsIn(startMs, 10_000).noneMatch(other -> other.getPrice() > bid.getPrice()))
-                .map(bid -> Map.entry(0L, bid))));
+        check(
+                7,
+                "highest-bids",
+                ID,
+                BID,
+                windowStarts()
+                        .flatMap(startMs -> bidsIn(startMs, 10_000)
+                                .filter(bid ->
+                                        bidsIn(startMs, 10_000).noneMatch(other -> other.getPrice() > bid.getPrice()))
+                                .map(bid -> Map.entry(0L, bid))));
     }
 
     @Test
     void query8() {
-        check(8, "new-sellers", ID, Joins.NEW_SELLER, people.stream()
-                .filter(person -> auctions.stream().anyMatch(auction -> auction.it.getSeller() == person.it.getId() && auction.ms / 10_000 == person.ms / 10_000))
-                .map(person -> Map.entry(person.it.getId(), NewSeller.newBuilder().setStartMs(person.ms / 10_000 * 10_000).setPerson(person.it).build())));
+        check(
+                8,
+                "new-sellers",
+                ID,
+                Joins.NEW_SELLER,
+                people.stream()
+                        .filter(person -> auctions.stream()
+                                .anyMatch(auction -> auction.it.getSeller() == person.it.getId()
+                                        && auction.ms / 10_000 == person.ms / 10_000))
+                        .map(person -> Map.entry(
+                                person.it.getId(),
+                                NewSeller.newBuilder()
+                                        .setStartMs(person.ms / 10_000 * 10_000)
+                                        .setPerson(person.it)
+                                        .build())));
     }
 
     @Test
@@ -121,35 +193,73 @@ class NexmarkJobTest {
         Map<String, Activity> expected = new TreeMap<>();
         Map<Long, Activity> latest = new TreeMap<>();
         bids.stream().sorted(Comparator.comparing(Bid::getAtMs)).forEach(bid -> {
-            Activity session = latest.merge(bid.getBidder(), new Activity(bid.getAtMs(), bid.getAtMs() + 10_000, 1),
-                    (old, alone) -> old.endMs() <= alone.startMs() ? alone : new Activity(old.startMs(), alone.endMs(), old.bids() + 1));
+            Activity session = latest.merge(
+                    bid.getBidder(),
+                    new Activity(bid.getAtMs(), bid.getAtMs() + 10_000, 1),
+                    (old, alone) -> old.endMs() <= alone.startMs()
+                            ? alone
+                            : new Activity(old.startMs(), alone.endMs(), old.bids() + 1));
             expected.put(bid.getBidder() + "/" + session.startMs(), session);
         });
         Map<String, Activity> standing = new TreeMap<>();
-        run(11).records("nexmark.sessions", TEXT, json(Activity.class)).forEach(row -> standing.compute(row.key(), (_, _) -> row.value()));
+        run(11).records("nexmark.sessions", TEXT, json(Activity.class))
+                .forEach(row -> standing.compute(row.key(), (_, _) -> row.value()));
         assertThat(standing).isEqualTo(expected);
     }
 
     @Test
     void query12() {
-        check(12, "activity", ID, json(Activity.class), windowStarts().flatMap(startMs -> bidsIn(startMs, 10_000)
-                .collect(groupingBy(Bid::getBidder, counting())).entrySet().stream()
-                .map(count -> Map.entry(count.getKey(), new Activity(startMs, startMs + 10_000, count.getValue())))));
+        check(
+                12,
+                "activity",
+                ID,
+                json(Activity.class),
+                windowStarts()
+                        .flatMap(startMs ->
+                                bidsIn(startMs, 10_000)
+                                        .collect(groupingBy(Bid::getBidder, counting()))
+                                        .entrySet()
+                                        .stream()
+                                        .map(count -> Map.entry(
+                                                count.getKey(),
+                                                new Activity(startMs, startMs + 10_000, count.getValue())))));
     }
 
     @Test
     void query13() {
-        check(13, "labelled", ID, json(Joins.Labelled.class), eachBid(bid -> bid.getAuction() < 150, bid -> new Joins.Labelled(bid.getBidder(), bid.getPrice(), "label " + bid.getAuction())));
+        check(
+                13,
+                "labelled",
+                ID,
+                json(Joins.Labelled.class),
+                eachBid(
+                        bid -> bid.getAuction() < 150,
+                        bid -> new Joins.Labelled(bid.getBidder(), bid.getPrice(), "label " + bid.getAuction())));
     }
 
     @Test
     void query14() {
-        check(14, "calculated", ID, json(Projections.Calculated.class), eachBid(bid -> bid.getPrice() > 1_101_321 && bid.getPrice() < 55_066_080,
-                bid -> new Projections.Calculated(bid.getBidder(), BigDecimal.valueOf(bid.getPrice() * 908, 3), "nightTime", bid.getUrl().replaceAll("[^c]", "").length())));
+        check(
+                14,
+                "calculated",
+                ID,
+                json(Projections.Calculated.class),
+                eachBid(
+                        bid -> bid.getPrice() > 1_101_321 && bid.getPrice() < 55_066_080,
+                        bid -> new Projections.Calculated(
+                                bid.getBidder(),
+                                BigDecimal.valueOf(bid.getPrice() * 908, 3),
+                                "nightTime",
+                                bid.getUrl().replaceAll("[^c]", "").length())));
 
         JobTester tester = new JobTester(NexmarkJob::new, Map.of("query", "14"));
         for (long hour : new long[] {6, 7, 8, 18, 19, 20}) {
-            tester.send(NexmarkJob.EVENTS, 0L, Event.newBuilder().setBid(Bid.newBuilder().setPrice(2_000_000).setAtMs(hour * 3_600_000)).build());
+            tester.send(
+                    NexmarkJob.EVENTS,
+                    0L,
+                    Event.newBuilder()
+                            .setBid(Bid.newBuilder().setPrice(2_000_000).setAtMs(hour * 3_600_000))
+                            .build());
         }
         assertThat(tester.output("nexmark.calculated", ID, json(Projections.Calculated.class)))
                 .map(bid -> bid.value().timeOfDay())
@@ -158,49 +268,122 @@ class NexmarkJobTest {
 
     @Test
     void query15() {
-        check(15, "statistics", TEXT, json(Statistics.class), running(bids, NexmarkJobTest::day, NexmarkJobTest::statistics));
+        check(
+                15,
+                "statistics",
+                TEXT,
+                json(Statistics.class),
+                running(bids, NexmarkJobTest::day, NexmarkJobTest::statistics));
     }
 
     @Test
     void query16() {
-        check(16, "statistics", TEXT, json(Statistics.class), running(bids, bid -> bid.getChannel() + "/" + day(bid), NexmarkJobTest::statistics));
+        check(
+                16,
+                "statistics",
+                TEXT,
+                json(Statistics.class),
+                running(bids, bid -> bid.getChannel() + "/" + day(bid), NexmarkJobTest::statistics));
     }
 
     @Test
     void query17() {
-        check(17, "prices", TEXT, json(Reports.Prices.class), running(bids, bid -> bid.getAuction() + "/" + day(bid), all -> {
-            var prices = all.stream().mapToLong(Bid::getPrice).summaryStatistics();
-            return new Reports.Prices(all.size(), ofRank(1, all).size(), ofRank(2, all).size(), ofRank(3, all).size(), prices.getMin(), prices.getMax(), (long) prices.getAverage(), prices.getSum());
-        }));
+        check(
+                17,
+                "prices",
+                TEXT,
+                json(Reports.Prices.class),
+                running(bids, bid -> bid.getAuction() + "/" + day(bid), all -> {
+                    var prices = all.stream().mapToLong(Bid::getPrice).summaryStatistics();
+                    return new Reports.Prices(
+                            all.size(),
+                            ofRank(1, all).size(),
+                            ofRank(2, all).size(),
+                            ofRank(3, all).size(),
+                            prices.getMin(),
+                            prices.getMax(),
+                            (long) prices.getAverage(),
+                            prices.getSum());
+                }));
     }
 
     @Test
     void query18() {
-        check(18, "last-bids", TEXT, BID, running(bids, bid -> bid.getBidder() + "/" + bid.getAuction(), all -> Collections.max(all, Comparator.comparing(Bid::getAtMs))));
+        check(
+                18,
+                "last-bids",
+                TEXT,
+                BID,
+                running(
+                        bids,
+                        bid -> bid.getBidder() + "/" + bid.getAuction(),
+                        all -> Collections.max(all, Comparator.comparing(Bid::getAtMs))));
     }
 
     @Test
     void query19() {
-        check(19, "top-bids", ID, Codecs.listOf(BID), running(bids, Bid::getAuction, all -> all.stream().sorted(Comparator.comparing(bid -> -bid.getPrice())).limit(10).toList()));
+        check(
+                19,
+                "top-bids",
+                ID,
+                Codecs.listOf(BID),
+                running(
+                        bids,
+                        Bid::getAuction,
+                        all -> all.stream()
+                                .sorted(Comparator.comparing(bid -> -bid.getPrice()))
+                                .limit(10)
+                                .toList()));
     }
 
     @Test
     void query20() {
-        check(20, "expanded", ID, json(Joins.Expanded.class), auctions.stream().map(At::it).filter(auction -> auction.getCategory() == 10)
-                .flatMap(auction -> eachBid(bid -> bid.getAuction() == auction.getId(), bid -> new Joins.Expanded(bid.getBidder(), bid.getPrice(), auction.getSeller()))));
+        check(
+                20,
+                "expanded",
+                ID,
+                json(Joins.Expanded.class),
+                auctions.stream()
+                        .map(At::it)
+                        .filter(auction -> auction.getCategory() == 10)
+                        .flatMap(auction -> eachBid(
+                                bid -> bid.getAuction() == auction.getId(),
+                                bid -> new Joins.Expanded(bid.getBidder(), bid.getPrice(), auction.getSeller()))));
     }
 
     @Test
     void query21() {
         Map<String, String> ids = Map.of("Apple", "0", "Google", "1", "Facebook", "2", "Baidu", "3");
-        check(21, "channel-ids", ID, json(Projections.ChannelId.class), eachBid(bid -> ids.containsKey(bid.getChannel()) || bid.getUrl().contains("channel_id"),
-                bid -> new Projections.ChannelId(bid.getBidder(), bid.getPrice(), bid.getChannel(), ids.getOrDefault(bid.getChannel(), bid.getUrl().replaceAll(".*=", "")))));
+        check(
+                21,
+                "channel-ids",
+                ID,
+                json(Projections.ChannelId.class),
+                eachBid(
+                        bid -> ids.containsKey(bid.getChannel()) || bid.getUrl().contains("channel_id"),
+                        bid -> new Projections.ChannelId(
+                                bid.getBidder(),
+                                bid.getPrice(),
+                                bid.getChannel(),
+                                ids.getOrDefault(bid.getChannel(), bid.getUrl().replaceAll(".*=", "")))));
     }
 
     @Test
     void query22() {
-        check(22, "directories", ID, json(Projections.Directories.class), eachBid(_ -> true,
-                bid -> new Projections.Directories(bid.getBidder(), bid.getPrice(), bid.getChannel(), Stream.of(20, 23, 26).map(at -> bid.getUrl().substring(at, at + 2)).toList())));
+        check(
+                22,
+                "directories",
+                ID,
+                json(Projections.Directories.class),
+                eachBid(
+                        _ -> true,
+                        bid -> new Projections.Directories(
+                                bid.getBidder(),
+                                bid.getPrice(),
+                                bid.getChannel(),
+                                Stream.of(20, 23, 26)
+                                        .map(at -> bid.getUrl().substring(at, at + 2))
+                                        .toList())));
     }
 
     private <V> Stream<Map.Entry<Long, V>> eachBid(Predicate<Bid> which, Function<Bid, V> result) {
@@ -212,7 +395,9 @@ class NexmarkJobTest {
     }
 
     private Stream<Bid> bidsIn(long startMs, long lengthMs) {
-        return timedBids.stream().filter(bid -> bid.ms >= startMs && bid.ms < startMs + lengthMs).map(At::it);
+        return timedBids.stream()
+                .filter(bid -> bid.ms >= startMs && bid.ms < startMs + lengthMs)
+                .map(At::it);
     }
 
     /// With their auctions' ids, in the order in which those close.
@@ -222,14 +407,23 @@ class NexmarkJobTest {
                 .flatMap(auction -> bidsIn(auction.ms, auction.it.getLastsMs())
                         .filter(bid -> bid.getAuction() == auction.it.getId())
                         .max(Comparator.comparing(Bid::getPrice))
-                        .map(bid -> Map.entry(bid.getAuction(), new Sale(auction.it.getSeller(), auction.it.getCategory(), bid.getBidder(), bid.getPrice())))
+                        .map(bid -> Map.entry(
+                                bid.getAuction(),
+                                new Sale(
+                                        auction.it.getSeller(),
+                                        auction.it.getCategory(),
+                                        bid.getBidder(),
+                                        bid.getPrice())))
                         .stream());
     }
 
     /// After each value, a result from all of its group's values so far.
-    private static <T, K, V> Stream<Map.Entry<K, V>> running(List<T> values, Function<T, K> group, Function<List<T>, V> result) {
+    private static <T, K, V> Stream<Map.Entry<K, V>> running(
+            List<T> values, Function<T, K> group, Function<List<T>, V> result) {
         return values.stream().collect(groupingBy(group)).entrySet().stream()
-                .flatMap(all -> IntStream.rangeClosed(1, all.getValue().size()).mapToObj(count -> Map.entry(all.getKey(), result.apply(all.getValue().subList(0, count)))));
+                .flatMap(all -> IntStream.rangeClosed(1, all.getValue().size())
+                        .mapToObj(count -> Map.entry(
+                                all.getKey(), result.apply(all.getValue().subList(0, count)))));
     }
 
     private static long average(List<Sale> sales) {
@@ -242,24 +436,33 @@ class NexmarkJobTest {
 
     private static List<Bid> ofRank(int rank, List<Bid> all) {
         long[] bounds = {0, 10_000, 1_000_000, Long.MAX_VALUE};
-        return all.stream().filter(bid -> bid.getPrice() >= bounds[rank - 1] && bid.getPrice() < bounds[rank]).toList();
+        return all.stream()
+                .filter(bid -> bid.getPrice() >= bounds[rank - 1] && bid.getPrice() < bounds[rank])
+                .toList();
     }
 
     private static Statistics statistics(List<Bid> all) {
         Map<String, Long> counts = new TreeMap<>();
-        Map.of("", all, "1", ofRank(1, all), "2", ofRank(2, all), "3", ofRank(3, all)).forEach((rank, some) -> {
-            counts.put("bids" + rank, (long) some.size());
-            counts.put("bidders" + rank, some.stream().map(Bid::getBidder).distinct().count());
-            counts.put("auctions" + rank, some.stream().map(Bid::getAuction).distinct().count());
-        });
+        Map.of("", all, "1", ofRank(1, all), "2", ofRank(2, all), "3", ofRank(3, all))
+                .forEach((rank, some) -> {
+                    counts.put("bids" + rank, (long) some.size());
+                    counts.put(
+                            "bidders" + rank,
+                            some.stream().map(Bid::getBidder).distinct().count());
+                    counts.put(
+                            "auctions" + rank,
+                            some.stream().map(Bid::getAuction).distinct().count());
+                });
         counts.values().removeIf(count -> count == 0);
         long minute = all.stream().mapToLong(Bid::getAtMs).max().orElseThrow() % DAY_MS / 60_000;
         return new Statistics("%02d:%02d".formatted(minute / 60, minute % 60), counts);
     }
 
     /// Each result must come as often as expected, in any order.
-    private <K, V> void check(int query, String sink, Codec<K> keys, Codec<V> values, Stream<Map.Entry<K, V>> expected) {
-        assertThat(run(query).output("nexmark." + sink, keys, values).stream().collect(groupingBy(result -> Map.entry(result.key(), result.value()), counting())))
+    private <K, V> void check(
+            int query, String sink, Codec<K> keys, Codec<V> values, Stream<Map.Entry<K, V>> expected) {
+        assertThat(run(query).output("nexmark." + sink, keys, values).stream()
+                        .collect(groupingBy(result -> Map.entry(result.key(), result.value()), counting())))
                 .isNotEmpty()
                 .isEqualTo(expected.collect(groupingBy(result -> result, counting())));
     }

@@ -13,7 +13,9 @@ import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.Measure;
 import dev.tidewater.api.Params;
+import dev.tidewater.api.SortedMapState;
 import dev.tidewater.api.State;
+import dev.tidewater.api.Timeouts;
 import dev.tidewater.api.Windowed;
 import dev.tidewater.api.Windows;
 import dev.tidewater.examples.payments.SpendingJob.Payment;
@@ -23,11 +25,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import dev.tidewater.api.SortedMapState;
-import dev.tidewater.api.Timeouts;
 import java.util.Comparator;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -42,28 +42,29 @@ class ManualTest {
 
     record Fix(long atMs) {}
 
-static final class Uploads implements KeyedFunction<String, Fix, Fix> {
-    static final SortedMapState<Long, Fix> HELD = new SortedMapState<>("held", Codecs.longs(), Codecs.json(Fix.class));
+    static final class Uploads implements KeyedFunction<String, Fix, Fix> {
+        static final SortedMapState<Long, Fix> HELD =
+                new SortedMapState<>("held", Codecs.longs(), Codecs.json(Fix.class));
 
-    @Override
-    public List<State> states() {
-        return List.of(HELD, Timeouts.STATE);
-    }
+        @Override
+        public List<State> states() {
+            return List.of(HELD, Timeouts.STATE);
+        }
 
-    @Override
-    public void onEvent(Fix fix, Context<String, Fix> context) {
-        context.map(HELD).put(fix.atMs(), fix);
-        context.setTimeout(context.timeMs() + 10_000, 0);
-    }
+        @Override
+        public void onEvent(Fix fix, Context<String, Fix> context) {
+            context.map(HELD).put(fix.atMs(), fix);
+            context.setTimeout(context.timeMs() + 10_000, 0);
+        }
 
-    @Override
-    public void onTimer(long tag, Context<String, Fix> context) {
-        for (var entry : context.map(HELD)) {
-            context.emit(entry.getValue());
-            context.map(HELD).remove(entry.getKey());
+        @Override
+        public void onTimer(long tag, Context<String, Fix> context) {
+            for (var entry : context.map(HELD)) {
+                context.emit(entry.getValue());
+                context.map(HELD).remove(entry.getKey());
+            }
         }
     }
-}
 
     static final class FirstVisits implements KeyedFunction<String, Payment, String> {
         static final MapState<String, Long> SEEN = new MapState<>("seen", Codecs.strings(), Codecs.longs());
@@ -90,7 +91,7 @@ static final class Uploads implements KeyedFunction<String, Fix, Fix> {
         assertThat(Pattern.compile("(?s)```java\n(.*?)```")
                         .matcher(Files.readString(Path.of("../../docs/jobs.md"))
                                 + Files.readString(Path.of("../../docs/device-time.md"))
-+ Files.readString(Path.of("../../docs/concepts.md")))
+                                + Files.readString(Path.of("../../docs/concepts.md")))
                         .results())
                 .isNotEmpty()
                 .allSatisfy(example -> assertThat(code).contains(squeeze(example.group(1))));
@@ -283,15 +284,15 @@ static final class Uploads implements KeyedFunction<String, Fix, Fix> {
     @Test
     void longestWords() {
         JobTester tester = testerOf(flow -> {
-var text = Codecs.strings();
-var posts = flow.source("posts", text, text);
-var replies = flow.source("replies", text, text);
-flow.union("written", text, text, List.of(posts, replies))
-        .flatMap("words", post -> List.of(post.split(" ")))
-        .aggregate("longest", Aggregate.top(3, Comparator.comparing(String::length), text))
-        .map(words -> String.join(", ", words))
-        .sink("longest-words", text);
-});
+            var text = Codecs.strings();
+            var posts = flow.source("posts", text, text);
+            var replies = flow.source("replies", text, text);
+            flow.union("written", text, text, List.of(posts, replies))
+                    .flatMap("words", post -> List.of(post.split(" ")))
+                    .aggregate("longest", Aggregate.top(3, Comparator.comparing(String::length), text))
+                    .map(words -> String.join(", ", words))
+                    .sink("longest-words", text);
+        });
         tester.send("posts", "ana", "a quiet harbour");
         tester.advance(Duration.ofMillis(1));
         tester.send("replies", "ana", "low tide");
@@ -303,18 +304,22 @@ flow.union("written", text, text, List.of(posts, replies))
     void deviceTime() {
         JobTester tester = testerOf(flow -> {
             var fixes = flow.source("fixes", Codecs.strings(), Codecs.json(Fix.class));
-var trips = fixes.sessionsByOwnTime("trips", Fix::atMs, Duration.ofMinutes(5), Duration.ofDays(1), Aggregate.count());
-trips.late().sink("late-fixes", Codecs.json(Fix.class));
-trips.results()
-        .mapWithKey((vehicle, trip) -> Map.entry(vehicle + "/" + trip.session().startMs(), trip))
-        .sink("trips", row -> row.getValue().session().value() + " fixes", Codecs.strings())
-        .key(Map.Entry::getKey, Codecs.strings())
-        .tombstoneIf(row -> row.getValue().isWithdrawal())
-        .compacted();
-Windows<Fix> minutes = Windows.tumbling(Duration.ofMinutes(1)).byOwnTime(Fix::atMs, Duration.ofSeconds(2));
-var counts = fixes.runningWindow("counts", minutes, Duration.ofHours(1), Aggregate.count());
-counts.results().map(count -> count.value() + " fixes so far").sink("counts", Codecs.strings());
-fixes.process("uploads", new Uploads()).map(fix -> "at " + fix.atMs()).sink("sorted", Codecs.strings());
+            var trips = fixes.sessionsByOwnTime(
+                    "trips", Fix::atMs, Duration.ofMinutes(5), Duration.ofDays(1), Aggregate.count());
+            trips.late().sink("late-fixes", Codecs.json(Fix.class));
+            trips.results()
+                    .mapWithKey((vehicle, trip) ->
+                            Map.entry(vehicle + "/" + trip.session().startMs(), trip))
+                    .sink("trips", row -> row.getValue().session().value() + " fixes", Codecs.strings())
+                    .key(Map.Entry::getKey, Codecs.strings())
+                    .tombstoneIf(row -> row.getValue().isWithdrawal())
+                    .compacted();
+            Windows<Fix> minutes = Windows.tumbling(Duration.ofMinutes(1)).byOwnTime(Fix::atMs, Duration.ofSeconds(2));
+            var counts = fixes.runningWindow("counts", minutes, Duration.ofHours(1), Aggregate.count());
+            counts.results().map(count -> count.value() + " fixes so far").sink("counts", Codecs.strings());
+            fixes.process("uploads", new Uploads())
+                    .map(fix -> "at " + fix.atMs())
+                    .sink("sorted", Codecs.strings());
         });
         tester.advance(Duration.ofMinutes(10));
         tester.send("fixes", "van", new Fix(320_000));
@@ -324,7 +329,8 @@ fixes.process("uploads", new Uploads()).map(fix -> "at " + fix.atMs()).sink("sor
         tester.advance(Duration.ofMinutes(10));
         assertThat(tester.records("trips", Codecs.strings(), Codecs.strings()))
                 .map(row -> row.key() + " " + row.value())
-                .containsExactlyInAnyOrder("van/0 1 fixes", "van/320000 1 fixes", "van/0 null", "van/320000 null", "van/0 3 fixes")
+                .containsExactlyInAnyOrder(
+                        "van/0 1 fixes", "van/320000 1 fixes", "van/0 null", "van/320000 null", "van/0 3 fixes")
                 .endsWith("van/0 3 fixes");
         assertThat(texts(tester, "counts")).containsExactly("1 fixes so far", "1 fixes so far", "2 fixes so far");
         assertThat(texts(tester, "sorted")).containsExactly("at 0", "at 320000", "at 50000");

@@ -1,30 +1,30 @@
 package dev.tidewater.examples.telematics;
 
+import static dev.tidewater.api.Codecs.json;
 import static java.util.Objects.requireNonNullElse;
 
-import static dev.tidewater.api.Codecs.json;
 import dev.tidewater.api.Aggregate;
 import dev.tidewater.api.BridgeTime;
 import dev.tidewater.api.Codecs;
-import dev.tidewater.api.Measure;
-import dev.tidewater.api.Measures;
-import dev.tidewater.api.Windowed;
-import dev.tidewater.api.Windows;
-import java.time.Duration;
-import java.util.Comparator;
-import java.util.Map;
-import java.util.function.BinaryOperator;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.KeyedFunction;
+import dev.tidewater.api.Measure;
+import dev.tidewater.api.Measures;
 import dev.tidewater.api.Params;
 import dev.tidewater.api.Partitioning;
 import dev.tidewater.api.State;
 import dev.tidewater.api.TableTime;
 import dev.tidewater.api.TableView;
 import dev.tidewater.api.ValueState;
+import dev.tidewater.api.Windowed;
+import dev.tidewater.api.Windows;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BinaryOperator;
 
 /// Gives a fleet's geofence alerts, scores, trips, speeding, and ten fastest vehicles of each minute. Trips and top
 /// tens go by the devices' own times, and a late upload corrects them. Both tables can change while the job runs.
@@ -53,7 +53,8 @@ public final class TelematicsJob implements Job {
 
     private static final Duration GRACE = Duration.ofSeconds(2);
     private static final Vehicle UNKNOWN = new Vehicle("unknown", Integer.MAX_VALUE);
-    private static final Comparator<Speed> FASTER = Comparator.comparingInt(Speed::kph).thenComparing(Speed::vehicle, Comparator.reverseOrder());
+    private static final Comparator<Speed> FASTER =
+            Comparator.comparingInt(Speed::kph).thenComparing(Speed::vehicle, Comparator.reverseOrder());
 
     @Override
     public String name() {
@@ -86,11 +87,15 @@ public final class TelematicsJob implements Job {
                 .tombstoneIf(row -> row.getValue().isWithdrawal())
                 .compacted();
 
-        var seen = flow.leftJoin("registered", gps.byKey(json(Fix.class)), registry, (fix, row) -> new Seen(requireNonNullElse(row, UNKNOWN), fix));
+        var seen = flow.leftJoin(
+                "registered",
+                gps.byKey(json(Fix.class)),
+                registry,
+                (fix, row) -> new Seen(requireNonNullElse(row, UNKNOWN), fix));
         seen.filter(each -> each.fix.kph > each.vehicle.limitKph).sink("speeding", json(Seen.class));
 
         Duration window = params.duration("window", Duration.ofMinutes(1));
-var minutes = Windows.tumbling(window).byOwnTime(Speed::atMs, GRACE);
+        var minutes = Windows.tumbling(window).byOwnTime(Speed::atMs, GRACE);
         var topTen = Aggregate.top(10, FASTER, Speed::vehicle, json(Speed.class));
         seen.mapWithKey((id, each) -> new Speed(id, each.vehicle.fleet, each.fix.atMs, each.fix.kph))
                 .window("fastest", minutes, Aggregate.reduce(json(Speed.class), BinaryOperator.maxBy(FASTER)))

@@ -6,13 +6,13 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.examples.telematics.TelematicsJob.Alert;
 import dev.tidewater.examples.telematics.TelematicsJob.Fence;
 import dev.tidewater.examples.telematics.TelematicsJob.Fix;
-import dev.tidewater.testkit.Emitted;
-import dev.tidewater.testkit.JobTester;
 import dev.tidewater.examples.telematics.TelematicsJob.Score;
 import dev.tidewater.examples.telematics.TelematicsJob.Speed;
 import dev.tidewater.examples.telematics.TelematicsJob.Top;
 import dev.tidewater.examples.telematics.TelematicsJob.Trip;
 import dev.tidewater.examples.telematics.TelematicsJob.Vehicle;
+import dev.tidewater.testkit.Emitted;
+import dev.tidewater.testkit.JobTester;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -81,7 +81,8 @@ class TelematicsJobTest {
         }
         for (int i = 0; i < 700; i++) {
             int vehicle = Math.min(random.nextInt(30), random.nextInt(30));
-            Speed speed = new Speed("v" + vehicle, vehicle < 25 ? "north" : "unknown", random.nextInt(1_800_000), random.nextInt(40));
+            Speed speed = new Speed(
+                    "v" + vehicle, vehicle < 25 ? "north" : "unknown", random.nextInt(1_800_000), random.nextInt(40));
             tester.advance(Duration.ofMillis(random.nextInt(12_000)));
             tester.send("gps", speed.vehicle(), new Fix(speed.atMs(), 0, 0, speed.kph()));
             sent.add(speed);
@@ -116,16 +117,24 @@ class TelematicsJobTest {
     void eachMinutesLastTopTenCoversAllItsFixes() {
         Map<String, Map<String, Integer>> fastest = new HashMap<>();
         for (Speed fix : upload()) {
-            fastest.computeIfAbsent(fix.fleet() + fix.atMs() / 60_000, _ -> new TreeMap<>()).merge(fix.vehicle(), fix.kph(), Math::max);
+            fastest.computeIfAbsent(fix.fleet() + fix.atMs() / 60_000, _ -> new TreeMap<>())
+                    .merge(fix.vehicle(), fix.kph(), Math::max);
         }
         Map<String, List<Map.Entry<String, Integer>>> last = new HashMap<>();
         for (var top : tester.output("top10", Codecs.strings(), Codecs.json(Top.class))) {
-            last.put(top.key() + top.value().startMs() / 60_000, top.value().fastest().stream().map(speed -> Map.entry(speed.vehicle(), speed.kph())).toList());
+            last.put(
+                    top.key() + top.value().startMs() / 60_000,
+                    top.value().fastest().stream()
+                            .map(speed -> Map.entry(speed.vehicle(), speed.kph()))
+                            .toList());
         }
 
         assertThat(fastest.values()).anyMatch(vehicles -> vehicles.size() > 10);
         assertThat(last).containsOnlyKeys(fastest.keySet());
         fastest.forEach((minute, vehicles) -> assertThat(last.get(minute))
-                .isEqualTo(vehicles.entrySet().stream().sorted(Map.Entry.comparingByValue(Comparator.reverseOrder())).limit(10).toList()));
+                .isEqualTo(vehicles.entrySet().stream()
+                        .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+                        .limit(10)
+                        .toList()));
     }
 }
