@@ -1,8 +1,10 @@
 package dev.tidewater.core.bin;
 
+import static java.time.Duration.ofMillis;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.Aggregate;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
@@ -11,6 +13,7 @@ import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.KeyedStream;
 import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
+import dev.tidewater.api.Windows;
 import dev.tidewater.core.bin.OneBin.Event;
 import dev.tidewater.core.log.Slice;
 import java.util.Iterator;
@@ -51,6 +54,25 @@ class ReadersTest {
         one.applyInTurn(Event.of(1, "k", "a"));
         assertThat(one.outputs.stream().flatMap(List::stream))
                 .containsExactlyInAnyOrder("1 k=apeak", "1 k=peak", "1 k=a10");
+    }
+
+    @Test
+    void andSoItDoesInEachRunningWindow() {
+        Tariff peak = new Tariff();
+        Map<Tariff, String> rates = Map.of(peak, "30");
+        Aggregate<Trip, String> bills = Aggregate.merging(
+                Codecs.strings(), trip -> trip.tariff.label() + rates.get(trip.tariff), String::concat);
+        OneBin one = new OneBin(
+                0,
+                1 << 20,
+                in -> in.map(id -> new Trip(new StringBuilder(id), peak))
+                        .runningWindow("w", Windows.sliding(ofMillis(20), ofMillis(10)), ofMillis(1), bills)
+                        .results()
+                        .map(bill -> bill.value())
+                        .sink("bills", Codecs.strings()));
+        one.applyInTurn(Event.of(1, "k", "a"));
+        one.applyInTurn(Event.of(40, "k", "b"));
+        assertThat(one.outputs.stream().flatMap(List::stream)).containsExactly("10 k=peak30", "20 k=peak30");
     }
 
     private record Emitting<T>(BiConsumer<String, Consumer<T>> body) implements KeyedFunction<String, String, T> {

@@ -192,7 +192,7 @@ class NexmarkJobTest {
     void query11() {
         Map<String, Activity> expected = new TreeMap<>();
         Map<Long, Activity> latest = new TreeMap<>();
-        bids.stream().sorted(Comparator.comparing(Bid::getAtMs)).forEach(bid -> {
+        bids.stream().sorted(Comparator.comparingLong(Bid::getAtMs)).forEach(bid -> {
             Activity session = latest.merge(
                     bid.getBidder(),
                     new Activity(bid.getAtMs(), bid.getAtMs() + 10_000, 1),
@@ -317,7 +317,7 @@ class NexmarkJobTest {
                 running(
                         bids,
                         bid -> bid.getBidder() + "/" + bid.getAuction(),
-                        all -> Collections.max(all, Comparator.comparing(Bid::getAtMs))));
+                        all -> Collections.max(all, Comparator.comparingLong(Bid::getAtMs))));
     }
 
     @Test
@@ -331,7 +331,7 @@ class NexmarkJobTest {
                         bids,
                         Bid::getAuction,
                         all -> all.stream()
-                                .sorted(Comparator.comparing(bid -> -bid.getPrice()))
+                                .sorted(Comparator.comparingLong(bid -> -bid.getPrice()))
                                 .limit(10)
                                 .toList()));
     }
@@ -403,10 +403,10 @@ class NexmarkJobTest {
     /// With their auctions' ids, in the order in which those close.
     private Stream<Map.Entry<Long, Sale>> sales() {
         return auctions.stream()
-                .sorted(Comparator.comparing(auction -> auction.ms + auction.it.getLastsMs()))
+                .sorted(Comparator.comparingLong(auction -> auction.ms + auction.it.getLastsMs()))
                 .flatMap(auction -> bidsIn(auction.ms, auction.it.getLastsMs())
                         .filter(bid -> bid.getAuction() == auction.it.getId())
-                        .max(Comparator.comparing(Bid::getPrice))
+                        .max(Comparator.comparingLong(Bid::getPrice))
                         .map(bid -> Map.entry(
                                 bid.getAuction(),
                                 new Sale(

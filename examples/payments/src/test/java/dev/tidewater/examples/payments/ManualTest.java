@@ -289,7 +289,7 @@ class ManualTest {
             var replies = flow.source("replies", text, text);
             flow.union("written", text, text, List.of(posts, replies))
                     .flatMap("words", post -> List.of(post.split(" ")))
-                    .aggregate("longest", Aggregate.top(3, Comparator.comparing(String::length), text))
+                    .aggregate("longest", Aggregate.top(3, Comparator.comparingInt(String::length), text))
                     .map(words -> String.join(", ", words))
                     .sink("longest-words", text);
         });

@@ -80,7 +80,7 @@ class TelematicsJobTest {
             tester.send("registry", "v" + vehicle, new Vehicle("north", 100));
         }
         for (int i = 0; i < 700; i++) {
-            int vehicle = Math.min(random.nextInt(30), random.nextInt(30));
+            int vehicle = random.nextInt(random.nextInt(10, 31));
             Speed speed = new Speed(
                     "v" + vehicle, vehicle < 25 ? "north" : "unknown", random.nextInt(1_800_000), random.nextInt(40));
             tester.advance(Duration.ofMillis(random.nextInt(12_000)));
@@ -96,7 +96,7 @@ class TelematicsJobTest {
     void tripsEndAsIfAllFixesHadComeInOrder() {
         Map<String, Trip> expected = new HashMap<>();
         Map<String, Trip> latest = new HashMap<>();
-        upload().stream().sorted(Comparator.comparing(Speed::atMs)).forEach(fix -> {
+        upload().stream().sorted(Comparator.comparingLong(Speed::atMs)).forEach(fix -> {
             Trip trip = latest.merge(
                     fix.vehicle(),
                     new Trip(fix.atMs(), fix.atMs(), 1, fix.kph()),
