@@ -64,7 +64,10 @@ public final class Seeds {
 
     private static Tally play(long seed, @Nullable PrintStream trace) {
         if (seed % 23 == 9) {
-            playRecords(seed, trace);
+            playNewJob(Scenario.drawForRecords(seed), trace);
+        }
+        if (seed % 23 == 14) {
+            playNewJob(Scenario.drawForOwnTime(seed), trace);
         }
         if (Restoring.resizesFor(seed)) {
             var _ = (seed % 7 == 0 ? new Restoring(Scenario.drawForRecords(seed), trace) : new Restoring(seed, trace))
@@ -96,8 +99,8 @@ public final class Seeds {
         return tally;
     }
 
-    private static void playRecords(long seed, @Nullable PrintStream trace) {
-        Scenario scenario = Scenario.drawForRecords(seed);
+    private static void playNewJob(Scenario scenario, @Nullable PrintStream trace) {
+        long seed = scenario.seed();
         if (seed % 7 == 0) {
             var _ = new Restoring(scenario, trace).run();
         } else {

@@ -117,7 +117,9 @@ class OwnTimeTest {
     }
 
     private Stream<Sent> byOwnTime(long sentThroughMs) {
-        return admitted.stream().filter(sent -> sent.atMs <= sentThroughMs).sorted(Comparator.comparingLong(Sent::ownMs));
+        return admitted.stream()
+                .filter(sent -> sent.atMs <= sentThroughMs)
+                .sorted(Comparator.comparingLong(Sent::ownMs));
     }
 
     @ParameterizedTest

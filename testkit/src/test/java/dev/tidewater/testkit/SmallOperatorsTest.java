@@ -44,7 +44,7 @@ class SmallOperatorsTest {
 
     @Test
     void aTopIsTheStartOfAllValuesSorted() {
-        Comparator<String> byScore = Comparator.comparing(value -> Integer.parseInt(value.substring(1)));
+        Comparator<String> byScore = Comparator.comparingInt(value -> Integer.parseInt(value.substring(1)));
         JobTester plain = Jobs.tester(in -> in.aggregate("top", Aggregate.top(4, byScore, TEXT)));
         JobTester byId =
                 Jobs.tester(in -> in.aggregate("top", Aggregate.top(4, byScore, value -> value.charAt(0), TEXT)));
