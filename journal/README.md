@@ -39,6 +39,7 @@ row. *Correctness* marks a choice that was made for right results and not for sp
 | [Bursts of small steps](small-moves.md) | A gap between steps, even at the top pace | With tight settings, p99 in moves was 1.3 to 1.7 times steady, against 2.0 to 2.5. |
 | [Cost follows busy bins](busy-bins.md) | Bitmaps of changed bins, a shared replay, and longer steps | An idle writer's visits to bins in 20 s fell from 64,800 to 0 for marks and checkpoints alone. |
 | [Draining 100,000 bins](moving-many-bins.md) | It ends, with followers that start right after their checkpoints. Its worst second is still far over the target. |
+| [The leader's work](leaders-work.md) | Candidates for standbys in a list for each rack | Placing them for 2,000 workers took 25 cores, and takes 3.8 for 4,000. The aim of one is missed. |
 | [What a destination can carry](capacity.md) | Following is the proof, and steps that fail it are set aside | Not timed alone. |
 | [100,000 bins on a thread](many-bins.md) | Cheaper bins, and `Leeway`, a limit in time on bulk work | Not measured alone. p99 with the move fell from 79-104 ms to 46-62. [One scheduler](one-scheduler.md) replaced `Leeway`. |
 | [Whose clock times the pacing](workers-clocks.md) | The brokers', from the stamps on a worker's own appends | Not measured. A slow clock had turned the pacing off. |
