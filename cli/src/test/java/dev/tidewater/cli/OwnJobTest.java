@@ -83,7 +83,10 @@ class OwnJobTest {
                     .with(Setting.DURABILITY, "replicated")
                     .with(Setting.WORKER_MEMORY, "300m")
                     .with(Setting.CHECKPOINT_INTERVAL, "1s"));
-            try (var producer = new KafkaProducer<>(kafka, new StringSerializer(), new StringSerializer());
+            // With more requests in flight, Kafka can refuse a new partition's first batch for good (KAFKA-15591).
+            Map<String, Object> oneAtATime =
+                    Map.of("bootstrap.servers", brokers.bootstrap(), "max.in.flight.requests.per.connection", 1);
+            try (var producer = new KafkaProducer<>(oneAtATime, new StringSerializer(), new StringSerializer());
                     ScheduledExecutorService feeder = Executors.newSingleThreadScheduledExecutor()) {
                 Random random = new Random(1);
                 var _ = feeder.scheduleWithFixedDelay(() -> send(producer, random), 0, 10, TimeUnit.MILLISECONDS);
