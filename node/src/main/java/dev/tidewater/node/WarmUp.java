@@ -1,5 +1,6 @@
 package dev.tidewater.node;
 
+import dev.tidewater.node.link.FrontierFrames;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.WorkerMessage;
@@ -43,6 +44,7 @@ public final class WarmUp {
             samples(family).forEach(sample -> Json.read(Json.write(sample), family));
         }
         if (role == Role.WORKER) {
+            var _ = FrontierFrames.write((WorkerMessage.Frontiers) sample(WorkerMessage.Frontiers.class));
             var _ = DrillGround.run(data.resolve("drill"));
         }
     }

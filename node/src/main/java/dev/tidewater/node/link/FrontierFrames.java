@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /// The binary form of a frontier report, of which a leader reads tens of thousands in a second.
-final class FrontierFrames {
+public final class FrontierFrames {
     /// No JSON starts with this byte.
     private static final byte KIND = 1;
 
@@ -40,7 +40,7 @@ final class FrontierFrames {
         return content[0] == KIND;
     }
 
-    static byte[] write(Frontiers report) {
+    public static byte[] write(Frontiers report) {
         ByteWriter out = new ByteWriter();
         put(out, KIND, requireNonNull(report.writer()), report.frontiers().size());
         for (Frontier each : report.frontiers()) {
