@@ -36,6 +36,7 @@ row. *Correctness* marks a choice that was made for right results and not for sp
 | [Which bins move, and how fast](planner-and-pacing.md) | Local moves by CPU and bytes, at a pace that follows p99 | A hot spot moves about 6.5% of the bytes against 12.5%. The pacing was not measured alone. |
 | [One budget for moves](move-budget.md) | Copies and handoffs pay from one budget, which follows every sink and keeps out of closings. |
 | [What a move adds to latency](move-latency.md) | Paced replays, short slices, and detours round cold cells | Not measured alone. Together they halve what a move adds, and it takes half as long again. |
+| [The first move](first-moves.md) | A drill at each worker's start | A first handoff loads almost no classes. Its latency is still two to three times a later one's. |
 | [Bursts of small steps](small-moves.md) | A gap between steps, even at the top pace | With tight settings, p99 in moves was 1.3 to 1.7 times steady, against 2.0 to 2.5. |
 | [Cost follows busy bins](busy-bins.md) | Bitmaps of changed bins, a shared replay, and longer steps | An idle writer's visits to bins in 20 s fell from 64,800 to 0 for marks and checkpoints alone. |
 | [Draining 100,000 bins](moving-many-bins.md) | It ends, with followers that start right after their checkpoints. Its worst second is still far over the target. |
@@ -178,6 +179,7 @@ These entries hold methods and findings more than choices.
 | [Upgrades that Kafka loses](lost-upgrades.md) | A rollback stands in for their records, so each version keeps its time. |
 | [Whole records](whole-records.md) | Headers travel only for jobs that read them, a chosen key is a stage, and a compacted sink's keys go back with the job. |
 | [Standbys that stay](standbys-that-stay.md) | They fall behind when time is short, and move their pins without a reload. |
+| [Large failures](large-failures.md) | Closed links shorten an election, and small busy bins are stored sooner. |
 | [Slow workers](slow-workers.md) | An owner is compared with its own standbys, and loses its bins to them. |
 | [The baseline](baseline.md) | Later commits against the first whole version: M1's p99 with the move halved, and T1 rose 1.9 times. |
 | [What the declared rules cost together](cost-of-declared-rules.md) | A backlog goes 1.36 times as fast as in 0.4.0. |

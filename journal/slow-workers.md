@@ -55,3 +55,21 @@ Only the faulty worker was demoted, and its cause was named rightly. **None met 
 Four minutes with no fault on the same cores, beside builds and tests, demoted and evicted nobody.
 
 Each sleep of a thread now reads the clock twice more and looks at its cursors, and each writer sends five more small messages a second. Nothing was added for each event. That cost was not timed.
+
+## Stutters, single stalls and cold code
+
+**A worker slowed ten times kept up on average, and so kept its bins.** Reports come every 200 ms, so comparing lane times cannot see stops of 45 ms.
+
+| Signal for the tail | Verdict |
+|---|---|
+| The p99 in load reports | It comes once a second, and includes the brokers' time. |
+| The longest duty cycle | An owner of very many bins has long cycles that its standby has not. |
+| The share of time spent waiting for a core | A busy thread on a shared core waits often, and harms nobody if each wait is short. |
+| The longest gap between cycles, but at most the time that the thread neither ran nor meant to sleep | Chosen. It costs a reading of the clock for each cycle, and one of the thread's time for each report. |
+
+The limit was 25 ms at first. A sleep of 20 ms hides that much of a stop, so the simulator reported exactly 25, and the limit is now 20.
+
+**A worker was demoted just after a stall had ended,** when that could only do harm. One that has stood still once in ten seconds now gets as long again to begin catching up.
+**And the 15 s that a new process gets ran out while it was idle,** so its first input met cold code with no allowance. Only time with input counts now.
+
+An owner also gets 0.1 ms more for each bin that it has to release. With 100,000 bins, every demotion had ended in an eviction.

@@ -14,3 +14,8 @@ One run each at cee1e6c0, on 32 cores, with every output right:
 - **Slowed 40 times,** the worker lost its bins, and no output waited more than 1.22 s.
 - **Slowed 10 times,** it was not demoted in 60 s. It still kept up, with a median delay of 29 ms, which is under the 50 ms that counts. But the p99 of its scores went from 10 to 100 ms, that of alerts from 26 to 197,
   and that of vehicles' windows from 18 to 660. The rule looks at means, and would need to look at the tail.
+
+## Since then
+
+A worker that [stutters](../slow-workers.md#stutters-single-stalls-and-cold-code) is now demoted. In the simulator, output is prompt again within 1.5 s. That has not been run on a quiet machine.
+With a load of 100, one run at 2,000 events/s took 6.13 s, with every output right.
