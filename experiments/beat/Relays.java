@@ -1,5 +1,4 @@
 import com.sun.tools.attach.VirtualMachine;
-import dev.tidewater.broker.LocalBrokers;
 import dev.tidewater.core.log.Beat;
 import dev.tidewater.core.log.Log.Isolation;
 import dev.tidewater.core.log.LogRecord;
@@ -39,8 +38,10 @@ void main(String[] args) throws Exception {
     lanes = Integer.parseInt(args[1]);
     beat = new Beat(Long.parseLong(args[3]));
     int seconds = Integer.parseInt(args[4]);
-    try (var brokers = LocalBrokers.start(Path.of(args[0]), 3)) {
-        kafka = new KafkaConfig(brokers.bootstrap());
+    var start = Class.forName("dev.tidewater.tools.bench.Brokers").getDeclaredConstructor(Path.class, int.class, Map.class);
+    start.setAccessible(true);
+    try (var brokers = (AutoCloseable) start.newInstance(Files.createDirectory(Path.of(args[0])), 23_000, Map.of())) {
+        kafka = (KafkaConfig) field(brokers, "config").get(brokers);
         for (ProcessHandle broker : ProcessHandle.current().children().toList()) {
             var address = new JMXServiceURL(VirtualMachine.attach("" + broker.pid()).startLocalManagementAgent());
             metrics.add(JMXConnectorFactory.connect(address).getMBeanServerConnection());
