@@ -33,8 +33,6 @@ final class ExchangeFrontier {
     private static final long FLOWING_MS = 100;
 
     private static final long FLOWING_APPEND_MS = 20;
-    /// Each append is replicated, perhaps synced, and fetched by every writer in the lane.
-    private static final long LEAST_APPEND_MS = 5;
     /// A want that is not repeated for this long no longer stands.
     static final long WANT_MS = 3_500;
 
@@ -278,7 +276,9 @@ final class ExchangeFrontier {
 
     private long announcementGapMs(long reportIntervalMs, long nowMs) {
         if (isWanted()) {
-            return Math.max(reportIntervalMs / 2, LEAST_APPEND_MS);
+            // Reports come in rounds. The first ones of a round bring a small step, which would delay the whole one.
+            boolean isWholeStep = 2 * (frontierMs - announcedMs) > reportIntervalMs;
+            return isWholeStep ? reportIntervalMs / 2 : reportIntervalMs * 3 / 2;
         }
         return nowMs - lastMetMs < FLOWING_MS ? FLOWING_APPEND_MS : IDLE_APPEND_MS;
     }
