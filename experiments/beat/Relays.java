@@ -15,9 +15,10 @@ import javax.management.remote.JMXConnectorFactory;
 import javax.management.remote.JMXServiceURL;
 import org.HdrHistogram.ConcurrentHistogram;
 
-/// Counts what four bare relays for each lane cost three brokers. The producer and the consumer always keep the beat.
+/// Counts what four bare relays for each lane cost three brokers. In each beat the producer sends four times,
+/// and the consumer fetches twice.
 ///
-///     java -cp 'RELEASE/lib/*' experiments/beat/Relays.java DIR LANES RATE BEAT_MS SECONDS MODE...
+///     java -Dtidewater.broker.libs=RELEASE/lib/kafka -cp 'RELEASE/lib/*' experiments/beat/Relays.java DIR LANES RATE BEAT_MS SECONDS MODE...
 ///
 /// - `free`: each relay has a log, and no beat.
 /// - `apart`: each has a beat, which begins at a moment of its own.
@@ -98,7 +99,7 @@ void countThisThread() {
     }
 }
 
-/// An event holds the time at which it was due, and its relay. All are sent half a beat before the relays fetch.
+/// An event holds the time at which it was due, and its relay.
 void produce(String topic, int rate) {
     try (KafkaLog log = KafkaLog.open(kafka)) {
         var inputs = IntStream.range(0, lanes).mapToObj(i -> log.appender(new Partition(topic + ".in", i))).toList();
@@ -109,7 +110,7 @@ void produce(String topic, int rate) {
                 inputs.get((int) (count % lanes)).append(new Slice(), Slice.of(event.array()));
             }
             long nowMs = System.currentTimeMillis();
-            long nextMs = nowMs + Beat.untilNext(nowMs + beat.lengthMs() / 2, beat.lengthMs());
+            long nextMs = nowMs + Beat.untilNext(nowMs, Math.ceilDiv(beat.lengthMs(), 4));
             for (; nowMs < nextMs; nowMs = System.currentTimeMillis()) log.poll((nextMs - nowMs) * 1_000_000);
         }
     }
@@ -117,7 +118,7 @@ void produce(String topic, int rate) {
 
 void consume(String topic) {
     try (KafkaLog log = KafkaLog.open(kafka)) {
-        log.keep(beat);
+        log.keep(new Beat(beat.lengthMs() / 2));
         var outputs = IntStream.range(0, lanes)
                 .mapToObj(i -> log.read(new Partition(topic + ".out", i), 0, Isolation.COMMITTED))
                 .toList();
