@@ -173,8 +173,11 @@ class Scene:
     def judge_fleet(self):
         (self.record / "stop").touch()
         self.clients.communicate()
-        for name, words in ("moves", []), ("owners", ["--history"]):
-            (self.record / name).write_bytes(subprocess.check_output(self.fleet.command(self.new, name, *words, "--json")))
+        ask = lambda *words: subprocess.check_output(self.fleet.command(self.new, *words, "--json"))
+        moves = None
+        while moves != (moves := ask("moves")):  # Bins may go back to a restarted worker between the two questions.
+            (self.record / "moves").write_bytes(moves)
+            (self.record / "owners").write_bytes(ask("owners", "--history"))
         for name in "calm", "versions":
             (self.record / name).touch()
         check = self.java("Check", self.record)
