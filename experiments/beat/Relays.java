@@ -18,7 +18,8 @@ import org.HdrHistogram.ConcurrentHistogram;
 /// Counts what four bare relays for each lane cost three brokers. In each beat the producer sends four times,
 /// and the consumer fetches twice.
 ///
-///     java -Dtidewater.broker.libs=RELEASE/lib/kafka -cp 'RELEASE/lib/*' experiments/beat/Relays.java DIR LANES RATE BEAT_MS SECONDS MODE...
+///     java -Dtidewater.broker.libs=RELEASE/lib/kafka -cp 'RELEASE/lib/*' \
+///         experiments/beat/Relays.java DIR LANES RATE BEAT_MS SECONDS MODE...
 ///
 /// - `free`: each relay has a log, and no beat.
 /// - `apart`: each has a beat, which begins at a moment of its own.
