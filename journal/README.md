@@ -177,6 +177,7 @@ These entries hold methods and findings more than choices.
 | [The tests that 0.5.0 replaced](replaced-tests.md) | Which are as strict, which changed on purpose, and which were weaker and hid a bug. |
 | [`verify` after a loss](verify-after-losses.md) | It judges the output that stands, declines where no reference exists, and holds bridged times to the manual's rule. |
 | [Upgrades that Kafka loses](lost-upgrades.md) | A rollback stands in for their records, so each version keeps its time. |
+| [Device time](device-time.md) | Sorted maps, timeouts and revised results are a library over entries and timers, and a declared lateness says when a total is forgotten. |
 | [Whole records](whole-records.md) | Headers travel only for jobs that read them, a chosen key is a stage, and a compacted sink's keys go back with the job. |
 | [Standbys that stay](standbys-that-stay.md) | They fall behind when time is short, and move their pins without a reload. |
 | [Large failures](large-failures.md) | Closed links shorten an election, and small busy bins are stored sooner. |
