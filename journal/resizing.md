@@ -30,3 +30,32 @@ It has its own ledgers, exchanges and checkpoints, and is otherwise an ordinary 
 - **Sinks keep their partitions.** Lane 9 writes to partition 1, which is why lanes grow by whole multiples.
 
 What is not in a lane cannot be followed. An input that either layout rejects by a decision in its ledger makes the resize fail. A job that has accepted a loss is refused, since its lanes hold records that only its own ledgers tell it to pass over.
+
+## What went wrong
+
+- A bridged lane took its time from the brokers' stamps before its splice, since "from offset 0 on" no longer meant "always". Prompt records were rejected as late in ten of the first 23 seeds.
+- A ferry of the first layout was still running during a second resize. Its late copy was taken for a misplaced record and counted twice (one seed in 40). A signed copy that is not at home is now ignored everywhere.
+- A job to which an upgrade had added a sink crashed its workers, and an added stage began with no state. A restore makes a new wiring, so the code that a resize reuses had never met either. The simulator lacked such jobs, and a real run found it.
+- At first a pause waited for any checkpoint under way, and so its notice doubled up to 32 s. On a starved machine a resize then took five minutes. A pause stores nothing, and now waits only for a checkpoint that may be past its time.
+- We took the adding of partitions to be harmless to producers. It is not (KAFKA-15591), so that needs the operator's consent.
+
+## Runs
+
+`experiments/resizes/run` has the scenes, at 2,000 events a second. A model that knows nothing of layouts judged all output. Its bridge gets records at the very bound of lateness, and each must be either counted or rejected, once.
+Eight processes and the load shared four cores of a busy machine, so the waits are no measure of a real cluster.
+
+| Scene | Outputs, all right | Longest wait around a takeover |
+|---|--:|---|
+| 4 lanes to 16, and then 256 bins, on synced topics; two runs of early builds | 491,357 and 718,391 | 3.0 and 5.2 s for the lanes, 1.4 and 1.3 s for the bins |
+| A cancellation and four resizes, with kills of the command, the leader, a worker and all nodes | 533,303 | Not measured |
+| One bin of 1 GiB into 4 lanes and 64 bins | 177,153 | 0.9 s |
+| A shared table, added stages and dropped state, with an upgrade and a restore afterwards (`experiments/successions`) | 850,241 | Not measured |
+
+In the wait of 5.2 s, brokers were still refusing appends to the 24 new partitions over two seconds after these had appeared.
+
+## Not done
+
+- The leader divides all state alone, and begins again if it is replaced. `Division` has parts, which workers could share.
+- A resize adds no ferries and no partitions of sinks.
+- Both layouts have a writer's full heap budgets, so a worker whose buffers are full in both could run out of heap.
+- If Kafka goes back to before a takeover, the former layout stays stopped, as after a final savepoint. Between a takeover and the first restore point, a loss has nothing to go back to.
