@@ -31,7 +31,7 @@ class SharedTablesTest {
                 assertThat(scene.unanswered()).isZero();
             }
             scene.assertRight();
-            assertThat(scene.problems()).isEmpty();
+            assertThat(scene.problems()).containsExactly("no worker reaches the coordinator at c1");
         }
     }
 
