@@ -52,3 +52,19 @@ Ordinary seeds fire timers so only three times in 150. With a leader that was pa
 
 Our first version counted such a lane as unsettled. That made a worker seem to wait for its disk, and `DemotionTest` had it demoted for a slow broker. It also sent the record to stages with no timers.
 Those records changed that test's random draws, and a worker on a lossy link was then demoted after 4.3 s, where the test allows 4. So that limit does not hold for every draw.
+
+## P1 afterwards
+
+There is only one run, on a quiet machine, with every output right. It did not take turns with the earlier two, and other work on the event's path, the moves and the sending lies between them. Figures are p99 in ms.
+
+| | e68e1655 | bf223dbf |
+|---|---|---|
+| Vehicles' windows | 807, 934 | 328 |
+| Fleets' windows | 1,163, 1,147 | 451 |
+| Scores, steady | 21.5, 21.4 | 25.1 |
+| Scores from the move on | 24.2, 22.7 | 25.6 |
+| Alerts | 59, 54 | 55 |
+
+**The target of 200 ms is still missed, and scores were later.** One run cannot say whether the closings are the cause. We suspect the larger batches, since the windows' trips to the brokers now take 7 to 12 ms, where they took 4.
+
+After the drain, the rows were made in 229 and 276 ms, of which the closing had 100 and 106. Sending now adds 25 to 86 ms. We have not traced why the fleets' windows are still later than the vehicles'.
