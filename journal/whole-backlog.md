@@ -84,5 +84,5 @@ The samples for `top` took 1.2 to 1.5% of a worker in two profiles. The guard of
 - **CPU time is elastic here.** One build took 700 and 1,600 ns within one run of the harness, probably as its core's other hardware thread came and went.
   Only variants that are switched within one process, or that share a processor, can be compared.
 - **The harness has one thread and no brokers.** Bin by bin was merged on its word, and taken out again.
-- **A first version of the faster lists made them slower,** since it undid the zigzag in a second pass through a lambda. `HarnessesTest` caught the allocation. Its limits are now 960 bytes and 2.005 lookups.
+- **A first version of the faster lists made them slower,** since it undid the zigzag in a second pass through a lambda. `HarnessesTest` caught the allocation. Its limits are now 970 bytes and 2.005 lookups.
 - One more run of the harness allocated 3,000 bytes for an event. That is still untraced.

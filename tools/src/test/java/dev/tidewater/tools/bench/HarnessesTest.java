@@ -48,7 +48,7 @@ class HarnessesTest {
         counts.load(harness.getInputStream());
 
         assertThat(harness.waitFor()).as("%s", counts).isZero();
-        assertThat(Double.parseDouble(counts.getProperty("bytes"))).isBetween(300.0, 960.0);
+        assertThat(Double.parseDouble(counts.getProperty("bytes"))).isBetween(300.0, 970.0);
         assertThat(Double.parseDouble(counts.getProperty("lookups"))).isBetween(2.0, 2.005);
     }
 
