@@ -54,6 +54,9 @@ final class RestoreOptions {
             description = "With --from: as for `upgrade`.")
     final List<String> revived = new ArrayList<>();
 
+    @Option(names = "--add-partitions", description = "With --from: as for `resize`.")
+    boolean mayAddPartitions;
+
     @Option(
             names = "--scratch",
             paramLabel = "DIR",
@@ -65,7 +68,7 @@ final class RestoreOptions {
     /// Empty without `--from`.
     Optional<RestoreRequest> request(Action command, Shard shard, Path configFolder) {
         if (url == null) {
-            if (scratch != null
+            if (scratch != null || mayAddPartitions
                     || !shard.equals(Shard.ALL)
                     || !Stream.of(droppedState, droppedParams, newInput, sameMeaning, revived)
                             .allMatch(List::isEmpty)) {
@@ -81,6 +84,6 @@ final class RestoreOptions {
                 new Consent(sameMeaning, revived),
                 Set.copyOf(droppedState),
                 Set.copyOf(droppedParams),
-                Set.copyOf(newInput)));
+                Set.copyOf(newInput), mayAddPartitions));
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.testing.KnownBug;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -39,7 +40,25 @@ class RenumberedBatchTest extends OnSharedBrokers {
                 .containsExactly("once", "once");
     }
 
+    /// A partition that has just been added refuses batches until its leader is ready, and so may miss the first.
+    @KnownBug(id = "lanes-1", failsWith = "the inputs that a new lane gets")
+    void aProducersSecondBatchDoesNotTakeThePlaceOfItsFirst() {
+        Partition partition = rig.partition();
+        assertThat(rig.readAll(rig.open(), partition, 0)).isEmpty();
+        for (int sequence : List.of(1, 0, 1)) {
+            SimpleRecord record = new SimpleRecord(System.currentTimeMillis(), ("batch " + sequence).getBytes(UTF_8));
+            var _ = isTaken(partition, MemoryRecords.withIdempotentRecords(Compression.NONE, 88_888, (short) 0, sequence, record));
+        }
+        assertThat(rig.readAll(rig.open(), partition, 0))
+                .as("the inputs that a new lane gets")
+                .containsExactly("batch 0", "batch 1");
+    }
+
     private void send(Partition partition, MemoryRecords batch) {
+        rig.await(() -> isTaken(partition, batch));
+    }
+
+    private boolean isTaken(Partition partition, MemoryRecords batch) {
         var data = new ProduceRequestData().setAcks((short) -1).setTimeoutMs((int) Rig.TIMEOUT.toMillis());
         data.topicData()
                 .add(new ProduceRequestData.TopicProduceData()
@@ -48,7 +67,6 @@ class RenumberedBatchTest extends OnSharedBrokers {
         ProduceRequest request = ProduceRequest.builder(data).build((short) 11);
         RequestHeader header = new RequestHeader(request.apiKey(), request.version(), "stock", 0);
         byte[] bytes = Utils.toArray(request.serializeWithHeader(header));
-        rig.await(() -> {
             Node leader = brokers.topics
                     .describe(partition.topic())
                     .partitions()
@@ -65,6 +83,5 @@ class RenumberedBatchTest extends OnSharedBrokers {
             } catch (IOException _) {
                 return false;
             }
-        });
     }
 }

@@ -97,9 +97,8 @@ public final class BinAssembler {
     public synchronized byte[] extraOf(int bin) {
         ByteWriter out = new ByteWriter();
         List<Agenda.Page> index = pages.getOrDefault(bin, List.of());
-        StoredBin.writeChannelCount(out, stage);
         StoredBin.writeUnused(
-                out, stage.channels().size(), forwarded.getOrDefault(bin / stage.binsPerLane(), Map.of()));
+                out, stage, forwarded.getOrDefault(bin / stage.binsPerLane(), Map.of()));
         Agenda.writePages(out, index.size(), index);
         return out.toArray();
     }

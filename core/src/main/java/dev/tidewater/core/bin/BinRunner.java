@@ -85,7 +85,7 @@ public final class BinRunner {
         this.step = programs.step;
         this.signer = signer;
         this.splice = new Splice(layout, lane);
-        this.isResized = layout.spec().resizing() != null && stage.kind() == Stage.Kind.SOURCE;
+        this.isResized = layout.resizingOf(stage) != null && stage.kind() == Stage.Kind.SOURCE;
         this.committer = new Committer(layout, lane, programs, splice);
         this.dueRunner = new DueRunner(stage.index(), programs, committer);
         this.home = layout.stage(layout.stageOf(stage.root()));

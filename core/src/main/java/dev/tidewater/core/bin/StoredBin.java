@@ -102,9 +102,10 @@ record StoredBin(
     }
 
     /// Writes what precedes the agenda of a bin that has no rows, and has produced nothing.
-    static void writeUnused(ByteWriter out, int channels, Map<LaneId, Long> forwarded) {
+    static void writeUnused(ByteWriter out, Stage stage, Map<LaneId, Long> forwarded) {
+        writeChannelCount(out, stage);
         out.putByte(FORMAT);
-        for (int channel = 0; channel < channels; channel++) {
+        for (int channel = 0; channel < stage.channels().size(); channel++) {
             out.putVarint(0);
             out.putInt(0);
         }

@@ -25,7 +25,7 @@ public final class Strays {
 
     Strays(Layout layout, LaneId lane, Programs programs, Splice splice) {
         this.splice = splice;
-        this.resizing = layout.spec().resizing();
+        this.resizing = layout.resizingOf(layout.stage(lane.stage()));
         this.lane = lane;
         this.stage = layout.stage(lane.stage());
         this.programs = programs;

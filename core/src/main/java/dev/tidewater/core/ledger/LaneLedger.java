@@ -111,6 +111,7 @@ public final class LaneLedger {
     private final Widening widening;
     private final LaneId lane;
     private final Splice splice;
+    private final @Nullable Resizing resizing;
     private final int knownWiring;
     private final Checkpoint origin;
     private final Statuses statuses;
@@ -157,7 +158,7 @@ public final class LaneLedger {
         knownWiring = layout.revision();
         this.lane = lane;
         splice = new Splice(layout, lane);
-        Resizing resizing = spec.resizing();
+        resizing = layout.resizingOf(stage);
         format = stage.isAdded() || resizing != null ? Math.max(spec.format(), Formats.FIFTH) : spec.format();
         fenceOffsets = stage.sinks(lane.index()).stream().map(spec::startOffset).toList();
         Checkpoint first = new Checkpoint(
@@ -287,13 +288,12 @@ public final class LaneLedger {
 
     /// Whether the job has been resized, and the lane has yet to be told that it has the output.
     public boolean awaitsTakeover() {
-        return takeover == null && spec.resizing() != null;
+        return takeover == null && resizing != null;
     }
 
     /// Null unless the ledger or the job's record has it.
     public @Nullable Takeover takeover() {
-        Resizing resized = spec.resizing();
-        return takeover == null && resized != null ? resized.takeover() : takeover;
+        return takeover == null && resizing != null ? resizing.takeover() : takeover;
     }
 
     public Splice splice() {
@@ -302,7 +302,7 @@ public final class LaneLedger {
 
     /// Whether a replay may begin before the lane took over from a former layout.
     public boolean mayReplayFormerLayout() {
-        return spec.resizing() != null
+        return resizing != null
                 && groups().stream()
                         .map(group -> group.status().previous())
                         .anyMatch(start -> splice.isBefore(start.offset()) || splice.isSilentAt(start.timeMs()));

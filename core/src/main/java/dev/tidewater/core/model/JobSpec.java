@@ -232,15 +232,15 @@ public record JobSpec(
         return inheritance().resizing();
     }
 
-    /// See [Resizing#first].
+    /// See [Restoration.Inheritance#firstSizes].
     public Sizes firstSizes() {
-        Resizing resized = resizing();
-        return resized != null ? resized.first() : Sizes.of(this);
+        Sizes first = inheritance().firstSizes();
+        return first != null ? first : Sizes.of(this);
     }
 
     /// See [dev.tidewater.core.wire.Signer].
     public int signedLanes() {
-        return resizing() == null ? 0 : firstSizes().lanes();
+        return inheritance().firstSizes() == null ? 0 : firstSizes().lanes();
     }
 
     /// Whether output of this time may have been sent in other bytes than today's codecs give it.

@@ -135,6 +135,11 @@ public final class Layout {
         return stages.get(index);
     }
 
+    /// Null unless a stage has been through a resize. One that an upgrade has added since has no former lanes.
+    public @Nullable Resizing resizingOf(Stage stage) {
+        return stage.isAdded() ? null : spec.resizing();
+    }
+
     /// Whether a stage's lanes take their time from a bridge. Ticks then do not move it.
     public boolean hasSourceTime(Stage stage) {
         return stage.kind() == Stage.Kind.SOURCE

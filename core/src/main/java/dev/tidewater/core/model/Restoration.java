@@ -2,6 +2,7 @@ package dev.tidewater.core.model;
 
 import dev.tidewater.api.graph.Revivals;
 import dev.tidewater.core.resize.Resizing;
+import dev.tidewater.core.resize.Sizes;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -40,13 +41,19 @@ public record Restoration(
     /// @param offsets where it begins in each partition of the sources and sinks that it has taken over
     /// @param formers the jobs that have had those sources
     /// @param copied what they have taken of the bridged topics, beyond [JobSpec#startOffsets]
+    /// @param firstSizes earlier ones, by which the sinks, the ferries and the signatures still go, or null
     /// @param resizing null unless the job is its own successor
     public record Inheritance(
             Map<String, List<Long>> offsets,
             List<Former> formers,
             List<Copied> copied,
+            @Nullable Sizes firstSizes,
             @Nullable Resizing resizing) {
-        public static final Inheritance NONE = new Inheritance(Map.of(), List.of(), List.of(), null);
+        public static final Inheritance NONE = new Inheritance(Map.of(), List.of(), List.of(), null, null);
+
+        public Inheritance with(@Nullable Sizes first, @Nullable Resizing resized) {
+            return new Inheritance(offsets, formers, copied, first, resized);
+        }
     }
 
     /// An earlier job's use of a source.

@@ -9,7 +9,7 @@ import java.util.List;
 /// @param sinkPartitions how many of each sink it writes to. That is as many as its lanes, until a resize adds some.
 /// @param channels the rejects first, then the other sinks, then the rest
 /// @param formerChannels what those were before each upgrade that added some, oldest first
-/// @param isAdded whether an upgrade has added the stage
+/// @param isAdded whether an upgrade has added the stage, and no resize has given it a first state since
 public record Stage(
         int index,
         Kind kind,

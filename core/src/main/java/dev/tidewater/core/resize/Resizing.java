@@ -9,8 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /// What a resized job has to know of its earlier layouts.
 ///
-/// @param first the sizes before any resize. The sinks, the ferries and the signatures still go by them.
-/// @param firstIncarnation likewise. The bridged sources and the table log keep its names.
+/// @param firstIncarnation the one before any resize. The bridged sources and the table log keep its names.
 /// @param formerLanes how many lanes each source had before the last resize
 /// @param upgrades the job's versions until then
 /// @param anyThrough the versions up to this number take any partitioner, whatever they declare, since producers have
@@ -19,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 /// @param places by stage, where the savepoint's time fell in each former lane
 /// @param takeover null while the job only follows
 public record Resizing(
-        Sizes first,
         int firstIncarnation,
         int formerLanes,
         List<JobVersion> upgrades,
@@ -36,6 +34,6 @@ public record Resizing(
 
     public Resizing with(Takeover agreed) {
         return new Resizing(
-                first, firstIncarnation, formerLanes, upgrades, anyThrough, formerAnyThrough, places, agreed);
+                firstIncarnation, formerLanes, upgrades, anyThrough, formerAnyThrough, places, agreed);
     }
 }

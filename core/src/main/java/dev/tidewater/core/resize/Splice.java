@@ -22,7 +22,7 @@ public final class Splice {
     private long firstMs = Long.MIN_VALUE;
 
     public Splice(Layout layout, LaneId lane) {
-        Resizing resizing = layout.spec().resizing();
+        Resizing resizing = layout.resizingOf(layout.stage(lane.stage()));
         this.lane = lane;
         this.formerLanes = resizing == null ? layout.stage(lane.stage()).lanes() : resizing.formerLanes();
         this.former = new LaneId(lane.stage(), lane.index() % formerLanes);

@@ -45,7 +45,6 @@ public final class Successor {
         Resizing earlier = spec.resizing();
         int anyThrough = earlier == null ? 0 : earlier.anyThrough();
         Resizing resizing = new Resizing(
-                spec.firstSizes(),
                 earlier == null ? spec.incarnation() : earlier.firstIncarnation(),
                 spec.lanes(),
                 saved.upgrades(),
@@ -70,6 +69,7 @@ public final class Successor {
                                 offsets,
                                 spec.inheritance().formers(),
                                 spec.inheritance().copied(),
+                                spec.firstSizes(),
                                 resizing)));
     }
 
@@ -91,6 +91,6 @@ public final class Successor {
         Restoration.Inheritance old = start.inheritance();
         Resizing resizing = requireNonNull(old.resizing()).with(takeover);
         return spec.restoredBy(start.with(
-                start.state(), new Restoration.Inheritance(old.offsets(), old.formers(), old.copied(), resizing)));
+                start.state(), old.with(old.firstSizes(), resizing)));
     }
 }

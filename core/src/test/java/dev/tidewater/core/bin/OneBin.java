@@ -99,7 +99,7 @@ final class OneBin {
         return budget.usedBytes();
     }
 
-    private static Layout layoutOf(Consumer<KeyedStream<String, String>> operators) {
+    static Layout layoutOf(Consumer<KeyedStream<String, String>> operators) {
         return new Layout(
                 Flow.graphOf(new TextJob("job", operators), Map.of()), new JobSpec(1, 1, 1, 1, "secret", Map.of()));
     }

@@ -25,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntBinaryOperator;
+import dev.tidewater.core.resize.Sizes;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +76,22 @@ final class Handover {
         return starts;
     }
 
+    /// A compacted sink's keys have to keep their partitions, and can if the lanes are a multiple of those.
+    @Nullable
+    Sizes firstSizesFor(Layout layout) {
+        if (former == null || takenBy(layout).stream().noneMatch(Topic::isCompactedSink)) {
+            return null;
+        }
+        Sizes first = former.job().spec().firstSizes();
+        Sizes own = Sizes.of(layout.spec());
+        IntBinaryOperator kept = (before, lanes) -> lanes % before == 0 ? before : lanes;
+        return new Sizes(
+                kept.applyAsInt(first.lanes(), own.lanes()),
+                own.bins(),
+                kept.applyAsInt(first.exchangeLanes(), own.exchangeLanes()),
+                own.exchangeBins());
+    }
+
     Restoration.Inheritance inheritanceOf(Layout layout) {
         return succession.inheritanceOf(layout, kafka::endOffsets);
     }
@@ -107,13 +125,13 @@ final class Handover {
     }
 
     /// It changes nothing.
-    void check(Layout layout, Set<String> newInput) {
+    void check(Layout layout, RestoreRequest request) {
         if (replaced != null) {
             demandStopped(replaced);
         }
         for (Topic topic : takenBy(layout)) {
             if (topic.use() != Topic.Use.SINK) {
-                checkSource(layout, topic);
+                checkSource(layout, topic, request.mayAddPartitions());
             } else if (replaced == null) {
                 throw new UserError(
                         ("The sink %s has output of the job '%s', which could then come twice. Name a new sink. To go on in that one,"
@@ -126,7 +144,7 @@ final class Handover {
         for (Stage stage : layout.stages()) {
             if (stage.kind() == Stage.Kind.SOURCE) {
                 saved.stageFor(layout, stage).ifPresent(input -> {
-                    checkInput(input, newInput);
+                    checkInput(input, request.newInput());
                     demandSameRecords(input.name());
                     demandSameKeys(layout, input.name());
                 });
@@ -137,7 +155,7 @@ final class Handover {
     private void demandSamePlaces(Topic sink) {
         if (former != null && !former.layout().topics().contains(sink)) {
             throw new UserError(
-                    ("The compacted sink %s was not compacted before, or had another number of lanes. A key could then keep an old value"
+                    ("The compacted sink %s was not compacted before, or its stage's lanes are no multiple of its partitions. A key could then keep an old value"
                                     + " in another partition for good. Name a new sink, or keep the lanes.")
                             .formatted(sink.name()));
         }
@@ -205,7 +223,7 @@ final class Handover {
         }
     }
 
-    private void checkSource(Layout layout, Topic topic) {
+    private void checkSource(Layout layout, Topic topic, boolean mayAddPartitions) {
         String name = topic.name();
         SavedStage reader = succession.readerOf(name).orElseThrow();
         if (reader.bridgedFrom() != null) {
@@ -227,6 +245,9 @@ final class Handover {
                     ("Producers have placed the records of %s by %d partitions, so with %d lanes Java's partitioner would reject them."
                                     + " Restore with Partitioning.ANY, and upgrade back once all producers use the new partitions.")
                             .formatted(name, reader.lanes().size(), topic.partitions()));
+        }
+        if (topic.partitions() > partitions && !mayAddPartitions) {
+            throw new UserError("The source %s has %d partitions: %s.".formatted(name, partitions, Sizes.ADDS_PARTITIONS));
         }
     }
 

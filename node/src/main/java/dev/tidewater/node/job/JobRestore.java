@@ -162,6 +162,7 @@ public final class JobRestore implements AutoCloseable {
         TableTopics.prepare(graph, topics, config);
         Handover handover = new Handover(topics, config.kafka(), savepoint, former, replaced);
         List<String> reloaded = former == null ? List.of() : former.tablesToReload(graph, request.droppedState());
+        JobSpec sized = JobCreation.spec(config, handover.bridgeStarts(graph, reloaded));
         Restoration start = new Restoration(
                 request.url(),
                 savepoint.id(),
@@ -172,13 +173,13 @@ public final class JobRestore implements AutoCloseable {
                 reloaded,
                 former == null ? List.of() : former.livesAt(saved.timeMs()),
                 former == null ? List.of() : former.timedAt(saved.timeMs(), request.droppedState()),
-                Restoration.Inheritance.NONE);
+                Restoration.Inheritance.NONE.with(handover.firstSizesFor(new Layout(graph, sized)), null));
         Layout layout = new Layout(
                 graph,
-                JobCreation.spec(config, handover.bridgeStarts(graph, reloaded)).restoredBy(start));
+                sized.restoredBy(start));
         BinRunner.check(layout);
         BridgeChoices.demand(graph, topics);
-        handover.check(layout, request.newInput());
+        handover.check(layout, request);
         List<String> othersTopics = Stream.concat(
                         TopicClaims.checkFree(topics, layout, handover.takenBy(layout)).stream(),
                         handover.othersTopics(layout))
@@ -192,7 +193,7 @@ public final class JobRestore implements AutoCloseable {
             return null;
         }
         Fencing fencing = JobCreation.testFence(config, graph.name(), progress);
-        handover.check(layout, request.newInput()); // Dividing may have taken hours.
+        handover.check(layout, request); // Dividing may have taken hours.
         new TopicSetup(topics).grow(handover.takenBy(layout));
         Map<String, TopicIdentity> created = JobCreation.createTopics(config, layout, topics, progress);
         new SharedTables(topics, layout).restore(savepoint);

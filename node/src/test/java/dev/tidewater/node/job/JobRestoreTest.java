@@ -36,6 +36,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -91,6 +92,10 @@ class JobRestoreTest {
                         for (String join : params.text("joins", "").split(",")) {
                             flow.join(join, asks.byKey(text), rows, String::concat).sink("NAME-" + join, text);
                         }
+                    }
+                    if (!params.text("compacted", "").isEmpty()) {
+                        var text = Codecs.strings();
+                        flow.source("NAME-changes", text, text).sink("NAME-latest", row -> row, text).compacted();
                     }
                     var kind = Partitioning.valueOf(params.text("partitioning", "ANY"));
                     var keyed = flow.source("NAME-in", Codecs.strings(), Codecs.strings(), kind)
@@ -203,9 +208,10 @@ class JobRestoreTest {
         assertThatThrownBy(() -> restore(last, next, Map.of("lanes", "3", "param.partitioning", "JAVA")))
                 .hasMessageContaining("Partitioning.ANY");
         assertThatThrownBy(() -> restore(last, config, Map.of())).hasMessageContaining("belongs to another job");
+        assertThatThrownBy(() -> restore(last, next, Map.of("lanes", "3"))).hasMessageContaining("--add-partitions");
         assertThat(JobRecord.read(kafka, "heir")).contains(old);
 
-        JobRecord heir = restore(last, next, Map.of("lanes", "3"));
+        JobRecord heir = restore(last, next, Map.of("lanes", "3"), true);
         assertThat(heir.spec().inheritance().offsets())
                 .containsEntry("heir-in", List.of(1L, 0L, 0L))
                 .containsEntry("heir-out", List.of(1L));
@@ -221,6 +227,22 @@ class JobRestoreTest {
                         config,
                         Map.of("lanes", "3", "store", dir.resolve("heir-again").toString())))
                 .hasMessageContaining("heir.ledger");
+    }
+
+    /// A resize leaves a job in the same shape as the first restore does.
+    @Test
+    void aCompactedSinkKeepsItsPartitionsUnderAnyMultipleOfItsLanes() throws IOException {
+        Config config = config("kept", "List").with(Map.of("param.compacted", "yes"));
+        String first = save(config, JobCreation.ensure(config, _ -> {}), "kept-first", 0L, 0);
+        Config wider = config.with(Map.of("lanes", "4", "store", dir.resolve("kept-2").toString()));
+        assertThatThrownBy(() -> restore(first, wider, Map.of("lanes", "3"), true)).hasMessageContaining("no multiple of its partitions");
+
+        String second = save(wider, restore(first, wider, Map.of(), true), "kept-second", 0L, 0);
+        Config last = wider.with(Map.of("store", dir.resolve("kept-3").toString()));
+        JobRecord third = restore(second, last, Map.of());
+
+        assertThat(third.layout(JobCode.load(last), last).stage(0).sinks(3)).contains(new Partition("kept-latest", 1));
+        assertThat(requireNonNull(third.topics().get("kept-latest")).partitions()).isEqualTo(2);
     }
 
     @Test
@@ -339,7 +361,8 @@ class JobRestoreTest {
         writer.claim();
         Layout layout = job.layout(JobCode.load(config), config);
         JobVersion first = JobVersion.newestOf(List.of());
-        List<LanePlace> places = List.of(new LanePlace(offset, offset, first), new LanePlace(0, 0, first));
+        List<LanePlace> places = new ArrayList<>(Collections.nCopies(job.spec().lanes(), new LanePlace(0, 0, first)));
+        places.set(0, new LanePlace(offset, offset, first));
         List<SavedStage> stages = new ArrayList<>();
         for (Stage stage : layout.stages()) {
             Share empty =
@@ -386,8 +409,12 @@ class JobRestoreTest {
     }
 
     private static JobRecord restore(String url, Config config, Map<String, String> settings, String... dropped) {
+        return restore(url, config, settings, false, dropped);
+    }
+
+    private static JobRecord restore(String url, Config config, Map<String, String> settings, boolean mayAddPartitions, String... dropped) {
         try (JobRestore restore = JobRestore.open(
-                new RestoreRequest(url, 0, 1, dir, Consent.NONE, Set.of(dropped), Set.of(), Set.of()))) {
+                new RestoreRequest(url, 0, 1, dir, Consent.NONE, Set.of(dropped), Set.of(), Set.of(), mayAddPartitions))) {
             return restore.ensure(config.with(settings), _ -> {}).orElseThrow();
         }
     }

@@ -53,7 +53,7 @@ final class ForwardCheck {
             isBridged = stage.kind() == Stage.Kind.BRIDGE;
             from = stage.partition(partition);
             // The former layout of a resized job had forwarded what comes before the start.
-            lastCopied = isBridged || scope.layout().spec().resizing() == null
+            lastCopied = isBridged || scope.layout().resizingOf(stage) == null
                     ? -1
                     : scope.start(new LaneId(stage.index(), partition)) - 1;
             stamps = new TableStamps(scope.layout().spec(), from);

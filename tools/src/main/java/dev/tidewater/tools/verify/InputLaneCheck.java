@@ -97,7 +97,7 @@ final class InputLaneCheck {
         }
         splice = new Splice(scope.layout(), lane);
         scope.firstVersion(lane).ifPresent(this::upgrade);
-        Resizing resizing = scope.layout().spec().resizing();
+        Resizing resizing = scope.layout().resizingOf(stage);
         if (resizing != null) {
             isBeforeSplice = true;
             reference.goOnIn(

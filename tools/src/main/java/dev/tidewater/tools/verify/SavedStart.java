@@ -67,7 +67,7 @@ final class SavedStart {
 
     /// A stage's output of an earlier time is not compared.
     long firstMs(int stage) {
-        Resizing resizing = layout.spec().resizing();
+        Resizing resizing = layout.resizingOf(layout.stage(stage));
         return isOwn || resizing == null
                 ? runFromMs()
                 : requireNonNull(resizing.takeover()).timeMs(stage);

@@ -61,7 +61,7 @@ final class SplicedLogs implements Logs {
     public Cursor open(Partition partition, long offset) {
         return layout.stages().stream()
                 .filter(stage ->
-                        stage.kind() == Stage.Kind.SOURCE && stage.topic().equals(partition.topic()))
+                        stage.kind() == Stage.Kind.SOURCE && !stage.isAdded() && stage.topic().equals(partition.topic()))
                 .findAny()
                 .<Cursor>map(stage -> new Spliced(stage, partition.index(), offset))
                 .orElseGet(() -> logs.open(partition, offset));

@@ -103,9 +103,7 @@ public final class Resizes {
         if (sizes.lanes() > present.lanes()
                 && !mayAddPartitions
                 && layout.stages().stream().anyMatch(layout::goesByStamps)) {
-            throw refused(
-                    "more lanes need more partitions, and Kafka can lose the first records that a producer sends to a new one (KAFKA-15591);"
-                            + " stop the producers, or set their max.in.flight.requests.per.connection to 1, and then add --add-partitions");
+            throw refused(Sizes.ADDS_PARTITIONS);
         }
         doublings = 0;
         return record(ResizeRun.of(last.incarnation() + 1, sizes, State.SAVING, last.lastPause()));
