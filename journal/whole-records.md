@@ -27,6 +27,7 @@ The first idea was therefore to ignore compaction. That would repeat output in s
 Reporting each gap as a hole was no better, since every hole takes an acceptance of its own. A scan that meets a thinned or missing batch now reports expired output, which one acceptance covers.
 
 Landmarks in a compacted sink are judged as in a bridged topic, by offset and epoch where their batch is gone. The last landmarks of a job that was stopped cleanly can be compacted away, and that must not halt it.
+At first that held at any age, which [hid real losses](replaced-tests.md#whole-records-and-tiered-storage).
 
 ## Compaction and going back
 

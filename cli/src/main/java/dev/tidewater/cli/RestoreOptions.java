@@ -68,7 +68,8 @@ final class RestoreOptions {
     /// Empty without `--from`.
     Optional<RestoreRequest> request(Action command, Shard shard, Path configFolder) {
         if (url == null) {
-            if (scratch != null || mayAddPartitions
+            if (scratch != null
+                    || mayAddPartitions
                     || !shard.equals(Shard.ALL)
                     || !Stream.of(droppedState, droppedParams, newInput, sameMeaning, revived)
                             .allMatch(List::isEmpty)) {
@@ -84,6 +85,7 @@ final class RestoreOptions {
                 new Consent(sameMeaning, revived),
                 Set.copyOf(droppedState),
                 Set.copyOf(droppedParams),
-                Set.copyOf(newInput), mayAddPartitions));
+                Set.copyOf(newInput),
+                mayAddPartitions));
     }
 }

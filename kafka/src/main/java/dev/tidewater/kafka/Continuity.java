@@ -2,6 +2,7 @@ package dev.tidewater.kafka;
 
 import dev.tidewater.core.log.Landmark;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -24,14 +25,17 @@ final class Continuity {
     }
 
     final boolean mayBeCompacted;
+    private final long compactionLagMs;
     private @Nullable Landmark seen;
     private @Nullable Landmark first;
     private @Nullable Contact trusted;
     private @Nullable Contact asked;
     private Question question = Question.NONE;
 
-    Continuity(@Nullable Landmark seen, boolean mayBeCompacted) {
-        this.mayBeCompacted = mayBeCompacted;
+    /// @param compactionLag null if the topic is never compacted
+    Continuity(@Nullable Landmark seen, @Nullable Duration compactionLag) {
+        this.mayBeCompacted = compactionLag != null;
+        this.compactionLagMs = compactionLag == null ? 0 : compactionLag.toMillis();
         this.seen = seen;
     }
 
@@ -96,21 +100,24 @@ final class Continuity {
         ByteBuffer fetched = answer.records() instanceof MemoryRecords batches ? batches.buffer() : null;
         Landmark found = fetched == null ? null : BatchHeaders.first(fetched);
         if (emptyUntil > landmark.offset()) {
-            return onHole();
+            return onHole(landmark);
         } else if (fetched == null || found == null) {
             question = answer.highWatermark() > landmark.offset() ? Question.CONTENT : Question.LENGTH;
             return false;
         } else if (BatchHeaders.baseOffset(fetched) > landmark.offset()) {
-            return onHole();
+            return onHole(landmark);
         }
         pass();
         return landmark.isContradictedBy(found);
     }
 
     /// Returns whether a hole in the landmark's place is a loss by itself.
-    private boolean onHole() {
+    private boolean onHole(Landmark landmark) {
         question = Question.EPOCH;
-        return !mayBeCompacted;
+        boolean isTooYoung = compactionLagMs > 0
+                && landmark.whole()
+                && System.currentTimeMillis() - landmark.timestampMs() < compactionLagMs;
+        return !mayBeCompacted || isTooYoung;
     }
 
     /// Ends the questions for this contact.

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.compress.Compression;
@@ -21,14 +22,14 @@ import org.jspecify.annotations.Nullable;
 /// @param properties Kafka's client properties, such as those for TLS and SASL, and any of the names declared here
 /// @param topics as they were when the job was created; other topics are held to how they are first seen
 /// @param growing the topics that may be given more partitions
-/// @param compactable the topics in which a hole is no loss
+/// @param compactable the topics in which a hole is no loss, each with the least age of what Kafka compacts
 public record KafkaConfig(
         String bootstrap,
         Map<String, String> properties,
         Fencing fencing,
         Map<String, TopicIdentity> topics,
         Set<String> growing,
-        Set<String> compactable) {
+        Map<String, Duration> compactable) {
     /// The least time between two produce requests to one broker. A lone record does not wait.
     public static final String LINGER_US = "tidewater.linger.us";
 
@@ -92,11 +93,11 @@ public record KafkaConfig(
         properties = Map.copyOf(properties);
         topics = Map.copyOf(topics);
         growing = Set.copyOf(growing);
-        compactable = Set.copyOf(compactable);
+        compactable = Map.copyOf(compactable);
     }
 
     public KafkaConfig(String bootstrap, Map<String, String> properties) {
-        this(bootstrap, properties, Fencing.MARKER, Map.of(), Set.of(), Set.of());
+        this(bootstrap, properties, Fencing.MARKER, Map.of(), Set.of(), Map.of());
     }
 
     public KafkaConfig(String bootstrap) {
@@ -116,7 +117,13 @@ public record KafkaConfig(
     }
 
     public KafkaConfig withCompactable(Set<String> names) {
-        return new KafkaConfig(bootstrap, properties, fencing, topics, growing, names);
+        return withCompactionLags(names.stream().collect(Collectors.toMap(name -> name, _ -> Duration.ZERO)));
+    }
+
+    public KafkaConfig withCompactionLags(Map<String, Duration> lags) {
+        Map<String, Duration> changed = new HashMap<>(compactable);
+        changed.putAll(lags);
+        return new KafkaConfig(bootstrap, properties, fencing, topics, growing, changed);
     }
 
     public KafkaConfig withProperty(String name, String value) {

@@ -12,6 +12,7 @@ import dev.tidewater.core.log.Sighting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -79,6 +80,11 @@ class HoleAtEndTest {
             KafkaLog bridging = rig.open(brokers.config.withCompactable(Set.of(sink.topic())));
             assertThat(rig.readAll(bridging, sink, 0)).containsExactly("third");
             assertThat(bridging.landmarks().holes()).isEmpty();
+            assertThat(Stream.of(Duration.ofMillis(1), Duration.ofDays(1))
+                            .map(lag -> rig.open(brokers.config.withCompactionLags(Map.of(sink.topic(), lag))))
+                            .map(compacting -> isLost(rig, compacting, last)))
+                    .as("whether it counts as lost in a compacted sink, beyond the lag and within it")
+                    .containsExactly(false, true);
             assertThat(List.of(isLostAtEnd, isLost(rig, fresh, last)))
                     .as("whether the output in the hole counts as lost, before and after more has followed")
                     .containsExactly(true, true);

@@ -47,7 +47,9 @@ class RenumberedBatchTest extends OnSharedBrokers {
         assertThat(rig.readAll(rig.open(), partition, 0)).isEmpty();
         for (int sequence : List.of(1, 0, 1)) {
             SimpleRecord record = new SimpleRecord(System.currentTimeMillis(), ("batch " + sequence).getBytes(UTF_8));
-            var _ = isTaken(partition, MemoryRecords.withIdempotentRecords(Compression.NONE, 88_888, (short) 0, sequence, record));
+            var _ = isTaken(
+                    partition,
+                    MemoryRecords.withIdempotentRecords(Compression.NONE, 88_888, (short) 0, sequence, record));
         }
         assertThat(rig.readAll(rig.open(), partition, 0))
                 .as("the inputs that a new lane gets")
@@ -67,21 +69,21 @@ class RenumberedBatchTest extends OnSharedBrokers {
         ProduceRequest request = ProduceRequest.builder(data).build((short) 11);
         RequestHeader header = new RequestHeader(request.apiKey(), request.version(), "stock", 0);
         byte[] bytes = Utils.toArray(request.serializeWithHeader(header));
-            Node leader = brokers.topics
-                    .describe(partition.topic())
-                    .partitions()
-                    .getFirst()
-                    .leader();
-            try (Socket socket = new Socket(leader.host(), leader.port())) {
-                DataOutputStream out = new DataOutputStream(socket.getOutputStream());
-                out.writeInt(bytes.length);
-                out.write(bytes);
-                DataInputStream in = new DataInputStream(socket.getInputStream());
-                return AbstractResponse.parseResponse(ByteBuffer.wrap(in.readNBytes(in.readInt())), header)
-                        .errorCounts()
-                        .containsKey(Errors.NONE);
-            } catch (IOException _) {
-                return false;
-            }
+        Node leader = brokers.topics
+                .describe(partition.topic())
+                .partitions()
+                .getFirst()
+                .leader();
+        try (Socket socket = new Socket(leader.host(), leader.port())) {
+            DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+            out.writeInt(bytes.length);
+            out.write(bytes);
+            DataInputStream in = new DataInputStream(socket.getInputStream());
+            return AbstractResponse.parseResponse(ByteBuffer.wrap(in.readNBytes(in.readInt())), header)
+                    .errorCounts()
+                    .containsKey(Errors.NONE);
+        } catch (IOException _) {
+            return false;
+        }
     }
 }

@@ -97,8 +97,7 @@ public final class BinAssembler {
     public synchronized byte[] extraOf(int bin) {
         ByteWriter out = new ByteWriter();
         List<Agenda.Page> index = pages.getOrDefault(bin, List.of());
-        StoredBin.writeUnused(
-                out, stage, forwarded.getOrDefault(bin / stage.binsPerLane(), Map.of()));
+        StoredBin.writeUnused(out, stage, forwarded.getOrDefault(bin / stage.binsPerLane(), Map.of()));
         Agenda.writePages(out, index.size(), index);
         return out.toArray();
     }

@@ -33,7 +33,6 @@ public record Resizing(
     }
 
     public Resizing with(Takeover agreed) {
-        return new Resizing(
-                firstIncarnation, formerLanes, upgrades, anyThrough, formerAnyThrough, places, agreed);
+        return new Resizing(firstIncarnation, formerLanes, upgrades, anyThrough, formerAnyThrough, places, agreed);
     }
 }

@@ -90,7 +90,6 @@ public final class Successor {
         Restoration start = requireNonNull(spec.restoration());
         Restoration.Inheritance old = start.inheritance();
         Resizing resizing = requireNonNull(old.resizing()).with(takeover);
-        return spec.restoredBy(start.with(
-                start.state(), old.with(old.firstSizes(), resizing)));
+        return spec.restoredBy(start.with(start.state(), old.with(old.firstSizes(), resizing)));
     }
 }

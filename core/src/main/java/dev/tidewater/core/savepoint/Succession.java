@@ -74,7 +74,8 @@ public record Succession(
                 formers.addAll(formersIn(reader, shared.contains(layout.graph().rejectsTopic())));
             }
         }
-        return new Restoration.Inheritance(offsets, formers, copied, layout.spec().inheritance().firstSizes(), null);
+        return new Restoration.Inheritance(
+                offsets, formers, copied, layout.spec().inheritance().firstSizes(), null);
     }
 
     /// The jobs before the former one may have added copies late, too.

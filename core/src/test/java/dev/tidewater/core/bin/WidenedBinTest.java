@@ -2,13 +2,13 @@ package dev.tidewater.core.bin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.GraphChange;
-import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.api.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Set;
@@ -26,6 +26,7 @@ class WidenedBinTest {
         StoredBin.writeUnused(out, stage, forwarded);
 
         assertThat(stage.formerChannels()).isNotEmpty();
-        assertThat(StoredBin.read(ByteBuffer.wrap(out.toArray()), stage).forwarded()).isEqualTo(forwarded);
+        assertThat(StoredBin.read(ByteBuffer.wrap(out.toArray()), stage).forwarded())
+                .isEqualTo(forwarded);
     }
 }

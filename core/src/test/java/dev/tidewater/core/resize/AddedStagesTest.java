@@ -58,8 +58,15 @@ class AddedStagesTest {
         LanePlace place = new LanePlace(5, 5, JobVersion.newestOf(List.of()));
         Resizing resizing = new Resizing(1, 1, List.of(), 0, 0, each(stages, List.of(place)), takeover);
         Restoration start = new Restoration(
-                "url", "id", 1_000, new Restoration.FirstState(DIVIDED_CHECKPOINT, Map.of()), 2,
-                List.of(), List.of(), List.of(), List.of(),
+                "url",
+                "id",
+                1_000,
+                new Restoration.FirstState(DIVIDED_CHECKPOINT, Map.of()),
+                2,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
                 Restoration.Inheritance.NONE.with(new Sizes(1, 1, 1, 1), resizing));
         return new Layout(upgraded, new JobSpec(2, 2, 1, 1, "secret", Map.of()).restoredBy(start));
     }

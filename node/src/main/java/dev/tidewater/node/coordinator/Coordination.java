@@ -21,6 +21,7 @@ import dev.tidewater.node.Waits;
 import dev.tidewater.node.http.Route;
 import dev.tidewater.node.job.JobRecord;
 import dev.tidewater.node.job.JobResize;
+import dev.tidewater.node.job.StoredAmendments;
 import dev.tidewater.node.job.StoredLogbook;
 import dev.tidewater.node.job.VersionStore;
 import dev.tidewater.state.io.SystemClock;
@@ -66,7 +67,7 @@ final class Coordination implements AutoCloseable {
         new Janitor(cluster, loop, topics).start(threads);
         threads.start("coordinator", () -> {
             loop.run(
-                    cluster.kafka(),
+                    TopicWatch.knowingCompactionLags(cluster, topics),
                     log -> new Coordinator(
                             name, cluster.layout(), settings, log, outbox, board, logbook, clock, planner::execute));
             restart.now();
@@ -97,6 +98,7 @@ final class Coordination implements AutoCloseable {
     List<Route> serve(VersionStore versions) throws IOException {
         BrokerWatch brokers = new BrokerWatch(cluster, loop);
         brokers.start(threads);
+        threads.start("topic-watch", new TopicWatch(cluster, loop, topics, new StoredAmendments(cluster.openStore())));
         if (cluster.job().spec().format() < Formats.FOURTH) {
             threads.start("source-limits", () -> raiseSourceLimits(cluster));
         }

@@ -11,7 +11,6 @@ import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Threads;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.Setting;
-import dev.tidewater.node.job.StoredAmendments;
 import dev.tidewater.state.io.SystemClock;
 import dev.tidewater.state.store.CheckpointStore;
 import dev.tidewater.state.upkeep.Sweeper;
@@ -38,7 +37,6 @@ final class Janitor {
     private final CoordinatorLoop loop;
     private final Sweeper sweeper;
     private final Trimming trimming;
-    private final TopicWatch topicWatch;
     /// Each is held while its lane is swept, so that findings reach the leader in their order.
     private final Map<LaneId, Object> turns = new ConcurrentHashMap<>();
 
@@ -49,13 +47,11 @@ final class Janitor {
         this.sweeper = new Sweeper(store, cluster.layout().lanes().size(), clock, new SecureRandom().nextLong());
 
         this.trimming = new Trimming(cluster, loop, topics, store);
-        this.topicWatch = new TopicWatch(cluster, loop, topics, new StoredAmendments(store));
     }
 
     void start(Threads threads) {
         threads.start("janitor", this::run);
         threads.start("janitor-urgent", this::sweepUrgent);
-        threads.start("topic-watch", topicWatch);
     }
 
     private void run() {

@@ -11,6 +11,7 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Topic;
+import dev.tidewater.core.resize.Sizes;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.core.savepoint.SavedStage;
 import dev.tidewater.core.savepoint.Succession;
@@ -26,7 +27,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntBinaryOperator;
-import dev.tidewater.core.resize.Sizes;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -247,7 +247,8 @@ final class Handover {
                             .formatted(name, reader.lanes().size(), topic.partitions()));
         }
         if (topic.partitions() > partitions && !mayAddPartitions) {
-            throw new UserError("The source %s has %d partitions: %s.".formatted(name, partitions, Sizes.ADDS_PARTITIONS));
+            throw new UserError(
+                    "The source %s has %d partitions: %s.".formatted(name, partitions, Sizes.ADDS_PARTITIONS));
         }
     }
 

@@ -174,9 +174,7 @@ public final class JobRestore implements AutoCloseable {
                 former == null ? List.of() : former.livesAt(saved.timeMs()),
                 former == null ? List.of() : former.timedAt(saved.timeMs(), request.droppedState()),
                 Restoration.Inheritance.NONE.with(handover.firstSizesFor(new Layout(graph, sized)), null));
-        Layout layout = new Layout(
-                graph,
-                sized.restoredBy(start));
+        Layout layout = new Layout(graph, sized.restoredBy(start));
         BinRunner.check(layout);
         BridgeChoices.demand(graph, topics);
         handover.check(layout, request);

@@ -21,7 +21,7 @@ public record RestoreRequest(
         Set<String> droppedState,
         Set<String> droppedParams,
         Set<String> newInput,
- boolean mayAddPartitions) {
+        boolean mayAddPartitions) {
 
     Division.Part part() {
         return new Division.Part(shard, shards);

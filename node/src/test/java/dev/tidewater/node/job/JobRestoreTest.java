@@ -234,15 +234,18 @@ class JobRestoreTest {
     void aCompactedSinkKeepsItsPartitionsUnderAnyMultipleOfItsLanes() throws IOException {
         Config config = config("kept", "List").with(Map.of("param.compacted", "yes"));
         String first = save(config, JobCreation.ensure(config, _ -> {}), "kept-first", 0L, 0);
-        Config wider = config.with(Map.of("lanes", "4", "store", dir.resolve("kept-2").toString()));
-        assertThatThrownBy(() -> restore(first, wider, Map.of("lanes", "3"), true)).hasMessageContaining("no multiple of its partitions");
+        Config wider =
+                config.with(Map.of("lanes", "4", "store", dir.resolve("kept-2").toString()));
+        assertThatThrownBy(() -> restore(first, wider, Map.of("lanes", "3"), true))
+                .hasMessageContaining("no multiple of its partitions");
 
         String second = save(wider, restore(first, wider, Map.of(), true), "kept-second", 0L, 0);
         Config last = wider.with(Map.of("store", dir.resolve("kept-3").toString()));
         JobRecord third = restore(second, last, Map.of());
 
         assertThat(third.layout(JobCode.load(last), last).stage(0).sinks(3)).contains(new Partition("kept-latest", 1));
-        assertThat(requireNonNull(third.topics().get("kept-latest")).partitions()).isEqualTo(2);
+        assertThat(requireNonNull(third.topics().get("kept-latest")).partitions())
+                .isEqualTo(2);
     }
 
     @Test
@@ -412,9 +415,10 @@ class JobRestoreTest {
         return restore(url, config, settings, false, dropped);
     }
 
-    private static JobRecord restore(String url, Config config, Map<String, String> settings, boolean mayAddPartitions, String... dropped) {
-        try (JobRestore restore = JobRestore.open(
-                new RestoreRequest(url, 0, 1, dir, Consent.NONE, Set.of(dropped), Set.of(), Set.of(), mayAddPartitions))) {
+    private static JobRecord restore(
+            String url, Config config, Map<String, String> settings, boolean mayAddPartitions, String... dropped) {
+        try (JobRestore restore = JobRestore.open(new RestoreRequest(
+                url, 0, 1, dir, Consent.NONE, Set.of(dropped), Set.of(), Set.of(), mayAddPartitions))) {
             return restore.ensure(config.with(settings), _ -> {}).orElseThrow();
         }
     }
