@@ -27,6 +27,7 @@ import java.util.function.Function;
 public final class LocalCluster {
     private static final Duration POLL = Duration.ofMillis(50);
     private static final Duration JOIN_TIME = Duration.ofSeconds(20);
+    private static final Duration SLOW_JOIN_TIME = Duration.ofMinutes(2);
     private static final Duration SLOW_STOP = Duration.ofSeconds(5);
 
     private final Directory directory;
@@ -143,7 +144,8 @@ public final class LocalCluster {
     public void start(String node) {
         NodeProcess process = launch(node);
         ConfigFile file = directory.readConfig();
-        boolean joined = Waits.until(JOIN_TIME, POLL, () -> processes.isReady(file, node) || !process.isAlive());
+        Duration patience = isWorkerWithAllItNeeds(file, node) ? SLOW_JOIN_TIME : JOIN_TIME;
+        boolean joined = Waits.until(patience, POLL, () -> processes.isReady(file, node) || !process.isAlive());
         process.demandAlive();
         progress.accept("%s is %s, as process %d."
                 .formatted(node, joined ? "running" : "still starting, or waiting for other nodes", process.pid()));
@@ -155,6 +157,13 @@ public final class LocalCluster {
     /// The same, without the wait.
     public void startInBackground(String node) {
         launch(node);
+    }
+
+    /// No node that the caller has yet to start can hold such a worker up, but a busy machine can.
+    private boolean isWorkerWithAllItNeeds(ConfigFile file, String node) {
+        return LocalConfig.nodes(file, Role.WORKER).contains(node)
+                && LocalConfig.nodes(file, Role.BROKER).stream().allMatch(this::isRunning)
+                && LocalConfig.nodes(file, Role.COORDINATOR).stream().anyMatch(this::isRunning);
     }
 
     private synchronized NodeProcess launch(String node) {
