@@ -56,6 +56,36 @@ class SchedulerTest implements Clock {
     }
 
     @Test
+    void aStandbyKeepsThemWaitingForAFifthEvenBesideAnIdleCore() {
+        scheduler.setCoreToSpare(true);
+        for (int cycles = 0; cycles < 1_000; cycles++) {
+            long beforeNs = nowNs;
+            cycle(Mode.FRESH, () -> submit(Share.STANDBYS, "standby", 50 * US));
+            assertThat(nowNs - beforeNs).isEqualTo(200 * US);
+        }
+    }
+
+    @Test
+    void moreTasksThanFitInASliceShareItsTenthEvenlyAmongIdleOnes() {
+        List<String> names = List.of("a", "b", "c", "d", "e", "f", "g", "h");
+        for (int cycles = 0; cycles < 800; cycles++) {
+            cycle(Mode.FRESH, () -> {
+                submit(Share.EVENTS, "events", 3 * MS);
+                scheduler.submit(Share.EVENTS, _ -> {
+                    scheduler.onEventsWaiting();
+                    return true;
+                });
+                for (String name : names) {
+                    scheduler.submit(Share.TIMERS, _ -> false);
+                    submit(Share.TIMERS, name, 128 * US);
+                }
+            });
+        }
+
+        names.forEach(name -> assertThat(partOf(name)).as(name).isCloseTo(0.1 / 8, within(0.0001)));
+    }
+
+    @Test
     void costlyItemsEndATurnWithItsSlice() {
         Quantum quantum = scheduler.quantum();
         cycle(
