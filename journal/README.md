@@ -188,3 +188,4 @@ These entries hold methods and findings more than choices.
 | [The cost of 0.2.0's fixes](cost-of-the-fixes.md) | None in T1, but later windows, and more harm to other keys in a takeover. That was [traced later](standbys.md). |
 | [Other costs](other-costs.md) | Starting, stopping, idling, `verify`, large records and one core. |
 | [An event's cost in a whole backlog](whole-backlog.md) | Long turns, cheaper coordinators and earlier promotion, but no batches by bin | About 8% more events per CPU-second, and 1.43 times Flink's. Three times was missed again. |
+| [Slow starts](slow-starts.md) | What looked like a stalled move was `node start` giving up on a slow worker. |

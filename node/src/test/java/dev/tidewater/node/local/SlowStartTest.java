@@ -18,7 +18,8 @@ class SlowStartTest {
     @Test
     void aWorkerThatIsOnlySlowHasJoinedWhenItsStartReturns(@TempDir Path dir) throws IOException {
         Path shell = Files.copy(Path.of("/bin/sh"), dir.resolve("java"));
-        List<String> node = List.of(shell.toString(), "-c", "sleep 25; touch ready; while [ -e ready ]; do sleep 1; done");
+        List<String> node =
+                List.of(shell.toString(), "-c", "sleep 25; touch ready; while [ -e ready ]; do sleep 1; done");
         Directory directory = new Directory(dir.resolve("cluster"));
         ConfigFile file = LocalConfig.fresh(directory, Blueprint.DEFAULT.withPorts(Ports.free()));
         directory.locked(file::write);
