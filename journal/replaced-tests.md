@@ -205,3 +205,25 @@ A reader who had written none of these changes went through them.
 | `outage` runs `verify` earlier | As strict | `verify` declines by design after an expiry, so the old scene could never pass. The outside model still judges the end. |
 | A compacted sink's missing landmark was excused at any age | **It hid real losses, and is changed** | A power cut just after a roll leaves a hole and keeps the log's end and epoch. A plain sink reports that. A compacted one did not, and its keys could keep old values for good. The leader now excuses only a landmark that is older than the topic's lag or `input-retention` (`HoleAtEndTest`). `verify` still excuses any. |
 | `services/tiered-history.py` declares its bridge's time | As strict | It declares what an old bridge had. The scene is otherwise the same, and its rig differs only in how it finds the release and keeps files. We compared the texts, and did not run it. |
+
+## The scheduler, the beat and the move budget
+
+A reader who had written none of these went by their diffs.
+
+| Check | Verdict |
+|---|---|
+| `StrideTest` | **Weaker, and restored.** Nothing checked that a backlog reports its frontiers. `BacklogReportsTest` does, with a whole worker, and fails if the interval is lengthened. |
+| `SpareTimeTest` | **Weaker, and restored.** The shares are held more tightly, but the limit of 0.2 ms on a standby's slice was gone. The new case fails at 0.4 ms. |
+| `BulkSchedulerTest` | **Weaker, and restored.** Eight tasks with equal parts had become two, within a fifth. There are eight again, within 1%. |
+| `FollowerPaceTest` | The pace is gone on purpose. Its limits on the time to catch up have no successor, but a follower's slice and its tenth are checked. |
+| The beat's changes | No check was dropped. `FetchedRecordsTest` now covers every codec. |
+| `CopySpacerTest` | Its successors have exact counts for the new rule. |
+| `PacerTest` | **The rule is weaker on purpose.** Three cases run for fewer seconds, since latency that lasts at the slowest pace now becomes usual. Both sides of that have a case, and lasting lag still holds the pace down. |
+| `StandbysTest`'s drain | **The rule is weaker on purpose.** The old limit holds in the first second and while latency suffers, when the drain may take 20 s and not 12. Otherwise it must end in 5 s. |
+| `ReliefTest` | As strict, for a new rule: an overloaded worker gets no step, and then exactly one at a time. |
+| `upgrades/scene.py` | As strict. It repeats its questions, and never its check. |
+| `OwnJobTest` | No assertion changed. Its producer now avoids lanes-1, so the test says nothing about producers with several requests in flight. |
+| `DemotionTest`, `SharedTablesTest` | As strict. Each demands exactly one problem, which names the coordinator that it killed. |
+
+We suspected that a reading which is a second old would teach the budget its own harm. With harm above an eighth of full speed, it did not: the pace settled between 6% and 21%.
+By the code, harm that begins just above the slowest pace could still be learned so. We did not run that case.
