@@ -31,3 +31,9 @@ Each operator is compared with a model that keeps every value. Six faults were p
 The telematics example has 90 lines of code, or 110 with its index of fences, against 167 for the job by hand in the same formatting. That is 54% and 66%, so the aim of a half is missed.
 It also withdraws trips, corrects top tens and reports speeding, which that job did not. It reads JSON, and neither count has that job's codec for a schema registry.
 
+`geofences.sh` ran the example at 1,000 fixes a second on four busy cores, through moves, kills, an upgrade and a restore. `verify` passed twice. A model in Python agreed with all 272,764 trips, after 21,039 withdrawals,
+and with every alert. It found 24 of 3,888 top tens wrong. The example kept one best speed for each vehicle and window, as the job by hand did, so a vehicle that changed fleet counted in only one.
+It now keeps one for each fleet. A unit test shows that, but the script has not been run since.
+
+At the script's usual 5,000 fixes a second, the cluster was 23 s behind soon after its start, and the run was given up. The cause was not traced.
+The reference takes 16 to 63 µs for a fix, by its settings and warmth. The whole job has not been tried at 50,000 a second.

@@ -24,7 +24,6 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BinaryOperator;
 
 /// Gives a fleet's geofence alerts, scores, trips, speeding, and ten fastest vehicles of each minute. Trips and top
 /// tens go by the devices' own times, and a late upload corrects them. Both tables can change while the job runs.
@@ -98,8 +97,8 @@ public final class TelematicsJob implements Job {
         var minutes = Windows.tumbling(window).byOwnTime(Speed::atMs, GRACE);
         var topTen = Aggregate.top(10, FASTER, Speed::vehicle, json(Speed.class));
         seen.mapWithKey((id, each) -> new Speed(id, each.vehicle.fleet, each.fix.atMs, each.fix.kph))
-                .window("fastest", minutes, Aggregate.reduce(json(Speed.class), BinaryOperator.maxBy(FASTER)))
-                .map(Windowed::value)
+                .window("fastest", minutes, Aggregate.top(Integer.MAX_VALUE, FASTER, Speed::fleet, json(Speed.class)))
+                .flatMap("fleets", Windowed::value) // A vehicle that changes fleet has a best speed in each.
                 .keyBy("by-fleet", Speed::fleet, text, json(Speed.class))
                 .runningWindow("top", minutes, lateness.plus(window).plus(GRACE), topTen)
                 .results()

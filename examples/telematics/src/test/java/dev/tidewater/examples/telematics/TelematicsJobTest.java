@@ -72,6 +72,21 @@ class TelematicsJobTest {
                 .containsExactly(new Score("m1", 10), new Score("m2", 5));
     }
 
+    @Test
+    void aVehicleThatChangesFleetWithinAMinuteCountsInBoth() {
+        tester.send("registry", "van", new Vehicle("north", 100));
+        tester.send("gps", "van", new Fix(0, 0, 0, 90));
+        tester.advanceTo(1_000);
+        tester.send("registry", "van", new Vehicle("south", 100));
+        tester.advanceTo(3_000);
+        tester.send("gps", "van", new Fix(3_000, 0, 0, 70));
+        tester.advanceTo(120_000);
+
+        assertThat(tester.output("top10", Codecs.strings(), Codecs.json(Top.class)))
+                .map(top -> top.key() + " " + top.value().fastest().getFirst().kph())
+                .containsExactlyInAnyOrder("north 90", "south 70");
+    }
+
     /// Half an hour of 30 vehicles' fixes, uploaded in any order over an hour and more.
     private List<Speed> upload() {
         Random random = new Random(1);
