@@ -39,11 +39,13 @@ final class KeyIndex<M extends Comparable<? super M>> {
         }
     }
 
-    private final SortedMapState<M, ?> state;
+    private final MapState<Long, Page> pages;
+    private final Codec<M> keyCodec;
     private final Context<?, ?> context;
 
-    KeyIndex(SortedMapState<M, ?> state, Context<?, ?> context) {
-        this.state = state;
+    KeyIndex(MapState<Long, Page> pages, Codec<M> keyCodec, Context<?, ?> context) {
+        this.pages = pages;
+        this.keyCodec = keyCodec;
         this.context = context;
     }
 
@@ -93,9 +95,9 @@ final class KeyIndex<M extends Comparable<? super M>> {
             if (at > 0 && decode(page.keys.get(at - 1)).compareTo(key) == 0) {
                 throw new IllegalArgumentException(
                         "two keys of the sorted map '%s' compare as equal, but have different bytes"
-                                .formatted(state.name()));
+                                .formatted(pages.name()));
             }
-            page.keys.add(at, Codecs.encode(state.keyCodec(), key));
+            page.keys.add(at, Codecs.encode(keyCodec, key));
             write(number, page);
             return lastNumber;
         }
@@ -174,23 +176,23 @@ final class KeyIndex<M extends Comparable<? super M>> {
     }
 
     private M decode(byte[] key) {
-        return Codecs.decode(state.keyCodec(), key);
+        return Codecs.decode(keyCodec, key);
     }
 
     private Page root() {
-        Page root = context.get(state.pages, ROOT);
+        Page root = context.get(pages, ROOT);
         return root == null ? new Page(ROOT, new ArrayList<>(), List.of()) : root;
     }
 
     private Page read(long number) {
-        return requireNonNull(context.get(state.pages, number));
+        return requireNonNull(context.get(pages, number));
     }
 
     private void write(long number, Page page) {
-        context.put(state.pages, number, page);
+        context.put(pages, number, page);
     }
 
     private void delete(long number) {
-        context.remove(state.pages, number);
+        context.remove(pages, number);
     }
 }

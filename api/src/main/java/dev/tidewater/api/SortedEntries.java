@@ -22,7 +22,7 @@ public final class SortedEntries<M extends Comparable<? super M>, T> implements 
     SortedEntries(SortedMapState<M, T> state, Context<?, ?> context) {
         this.context = context;
         this.state = state;
-        this.index = new KeyIndex<>(state, context);
+        this.index = new KeyIndex<>(state.pages, state.keyCodec(), context);
     }
 
     public @Nullable T get(M key) {
