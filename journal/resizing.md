@@ -53,6 +53,13 @@ Eight processes and the load shared four cores of a busy machine, so the waits a
 
 In the wait of 5.2 s, brokers were still refusing appends to the 24 new partitions over two seconds after these had appeared.
 
+`experiments/resizes/wait.sh` ran the fleet job on a quiet machine of 32 cores: 250,000 events a second, 2 GiB of state, four workers, the batch producer, and all files in memory. Every score came, but `verify` was not run.
+
+| Resize, two runs each | Longest wait of any output | Of a score | Scores' p99 over the whole run | Done after |
+|---|--:|--:|--:|--:|
+| 512 bins to 2,048 | 766 and 930 ms | 766 and 350 ms | 447 and 139 ms | 51 and 42 s |
+| The same, and 4 lanes to 16 | 979 and 1,147 ms | 676 and 619 ms | 334 and 262 ms | 46 and 40 s |
+
 ## Not done
 
 - The leader divides all state alone, and begins again if it is replaced. `Division` has parts, which workers could share.
