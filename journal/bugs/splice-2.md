@@ -1,0 +1,4 @@
+# splice-2: a loss around a resize's takeover
+
+Each layout has restore points of its own. A loss before the new layout's first one therefore has nothing to go back to, and if Kafka goes back past the takeover, the job stays stopped.
+This was found by reading. No run has shown it, and it has no test.
