@@ -2,7 +2,7 @@
 
 **Problem.** A move or takeover can go wrong in a window of microseconds, and a fault on real processes takes seconds
 to inject and cannot be replayed. So the production `Worker` and `Coordinator` also run on one thread in a seeded
-world. [The manual](../docs/simulation.md) says what that world does and what is checked.
+world. [The manual](../docs/internals/simulation.md) says what that world does and what is checked.
 
 ## Choices (reasoning)
 

@@ -17,10 +17,10 @@ class ReleaseTest {
     private static final Pattern SHIPPED = Pattern.compile("<include>([^<:*]+)\\**</include>");
 
     static Stream<Path> pages() throws IOException {
-        try (Stream<Path> docs = Files.list(ROOT.resolve("docs"))) {
+        try (Stream<Path> docs = Files.walk(ROOT.resolve("docs"))) {
             return Stream.concat(
                     Stream.of(ROOT.resolve("README.md"), ROOT.resolve("CHANGELOG.md")),
-                    docs.filter(Files::isRegularFile).toList().stream());
+                    docs.filter(file -> file.toString().endsWith(".md")).toList().stream());
         }
     }
 

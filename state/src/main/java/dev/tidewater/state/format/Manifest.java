@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 
-/// What one checkpoint holds for each of its bins. Its bytes are laid out in `docs/formats.md`.
+/// What one checkpoint holds for each of its bins. Its bytes are laid out in `docs/internals/formats.md`.
 public record Manifest(LaneId lane, CheckpointId id, Map<Integer, Entry> bins) {
     private static final int MAGIC = 'T' << 16 | 'W' << 8 | 'M';
     private static final int VERSION = 1;

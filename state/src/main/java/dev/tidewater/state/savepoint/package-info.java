@@ -1,4 +1,4 @@
-/// A savepoint's files, which `docs/savepoint-format.md` lays out.
+/// A savepoint's files, which `docs/internals/savepoint-format.md` lays out.
 @NullMarked
 package dev.tidewater.state.savepoint;
 
