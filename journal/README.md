@@ -3,6 +3,8 @@
 Each entry records one decision: the problem, the options, what was measured, and what we got wrong. An entry describes the code as it was
 when it was written. The [manual](../README.md#manual) describes it as it is, and [performance](../docs/performance.md) has the current figures.
 
+A section whose title ends with "in 0.5.0" lists a mechanism's exact rules and thresholds in that release, which the manual leaves out.
+
 The figures below are each entry's own. They come from different commits and machines, often from single runs, so compare them only within a
 row. *Correctness* marks a choice that was made for right results and not for speed. Names such as P1, M1 and T1 are
 [benchmark cases](../docs/measuring.md), and a *closing* is the millisecond in which all windows end.

@@ -110,7 +110,7 @@ The limit is now zero, and `Verdict` prints the longest time without an acknowle
 
 **Crashes could stop early.** Apart from the limit of 150 s, a crash of a broker that had to wait for a loss held up all others. In 92001 none began for 85 s. Another now takes its place.
 
-**The 13 releases were the checker's fault.** One broker's clock was 3 s behind, and the [agreed time](../docs/clocks.md#the-agreed-time) follows a broker within 5 s. So a step that began at second 38.4 ended at 35.9, before its predecessor's end at 37.2.
+**The 13 releases were the checker's fault.** One broker's clock was 3 s behind, and the [agreed time](wrong-clocks.md#the-rules-in-050) follows a broker within 5 s. So a step that began at second 38.4 ended at 35.9, before its predecessor's end at 37.2.
 The checker dropped it as too early, gave its release a much later step, and so ran out of steps.
 
 | Option | Verdict |
@@ -210,7 +210,7 @@ So it was not stuck. Lack of processor time is the likely cause, but was not mea
 
 Another model ran the check after [demotions](slow-workers.md), [standbys whose pins move](standbys-that-stay.md), the watch on slow brokers and a new path for events had been added. It had written none of them.
 
-**The first run failed, because the checker knew nothing of demotions.** It matched 35 releases to no step. The leader had demoted their worker 0.3 s before, and [the manual](../docs/slow-workers.md) says that such a handoff is no plan's step.
+**The first run failed, because the checker knew nothing of demotions.** It matched 35 releases to no step. The leader had demoted their worker 0.3 s before, and [the manual](../docs/troubleshooting.md#a-worker-is-slow) says that such a handoff is no plan's step.
 The script now follows the coordinators' logs, and a release may lack a step only while its own worker is demoted. Those tenures and their output are checked as before.
 The kept record passed once its one demotion had been copied in from the log. No fault was aimed at that worker just then: it was 2.6 s behind on shared cores, 8 s after a broker had been killed.
 

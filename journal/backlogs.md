@@ -84,3 +84,16 @@ with 30 MiB, since it no longer keeps a block for each cold read's answer. Large
 - All of a bin's timers or exchange records of one millisecond are on the heap while they are applied. Bounding that needs a sort on disk.
 - Each reader may hold one batch, of up to about 1 MiB, beyond the budget for fetches. Dropping an idle reader's batch would bound that, at the risk of fetching it for ever.
 - Suspects and decisions are bounded by count, and the indexes of runs grow with state.
+
+## The budgets in 0.5.0
+
+A worker estimates its bins when it starts. It divides `bins` and their standbys by `expected-workers`, or by a quarter of `lanes` if that is more.
+
+The heap beyond 24m is divided among the threads. Of its part, each may use a fifth for timers, open windows and waiting records, a seventh for
+followers' output (at most 128m), a twelfth for unacknowledged output, and a twelfth for fetching ahead (at most 16m). Cold reads take up to an
+eighth of the size of its cache, and at most 32m. A backlog therefore slows a worker, and does not fill its heap.
+
+Two things are outside those budgets: the timers, exchange records or waiting events of one millisecond while they are applied, and one batch of input for each
+checkpoint that is being replayed. Each page of timers that has left the heap also keeps about 70 bytes there. A node whose heap does fill says so as the last line of its log.
+
+State's files also take page cache, up to half of the machine's remaining memory. Beyond that they bypass it.

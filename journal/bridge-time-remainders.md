@@ -59,3 +59,19 @@ A job of 0.4.0 on a mirror kept all 3,001 timestamps through a rolling upgrade w
 | This change | 7.5, 6.8, 7.3 | 2,340, 2,230, 2,210 |
 
 That is within the noise. An earlier comparison showed 4 to 9% more CPU, but its builds differed by other commits too, and the old one always ran first.
+
+## The thresholds in 0.5.0
+
+Time waits while the bridge cannot prove that it has read everything: while a partition cannot be read, has an open transaction, or has a replica that is in sync, or any two replicas, that do not answer.
+If that lasts over a second, time waits 5 s more, so that producers can catch up. Workers must therefore reach every replica, and `status` names one that has been silent for 5 s.
+A worker that has waited 20 s for such a replica is evicted if other workers reach Kafka.
+
+With a lateness of over about 12 s, `move --at` does not wait for its logical time, and hands the bins over where they stand.
+
+A job from before 0.5.0 may be running behind the clock because its topic does. While it declares nothing, its time stays 5 s behind the timestamps that it reads, and `status` asks you to declare a lateness.
+That ends when a record comes within a second of its timestamp, or when none comes for 5 s. Time then goes to the present, and older records count on arrival.
+
+A bridge has one lane for every eight of the job's `lanes`, but at most eight, and no more than the topic had partitions. Each
+fetches the whole topic on one thread, and copies its share of the keys.
+
+Records of one millisecond go by partition and then by offset. Across topics, the one that was declared first goes first.

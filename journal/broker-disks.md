@@ -96,3 +96,46 @@ acknowledged. They include starting the JVMs, and say only roughly what to expec
 `chaos --seed 5 --faults 12`, limited to the four new faults, killed workers and a blackout, kept every promise for 162,597
 inputs. Its longest wait for a score was 23 s. So did `chaos --seed 11 --faults 36`, of every kind, for 263,036 inputs.
 None of these runs dropped unsynced writes, and their logs were small.
+
+## The rules and limits in 0.5.0
+
+| The other two controllers | The broker |
+|---|---|
+| Run, and have a leader | Joins, whatever is on its disk. Kafka brings it up to date before it counts as a replica. It first copies the longest log of each partition that has no leader. |
+| Both answer, but have no leader, as when all were down | Waits if any disk is known to be bad. Otherwise it copies the longest log of each of its partitions. The two with the latest metadata start, and the third then joins them. |
+| One or both do not answer | Waits. |
+
+A fourth or later broker waits until the controllers have a leader, and joins it. In a cluster of two, both are controllers, and it stops when either does.
+
+One disk that is empty, old or damaged heals by itself while the two other brokers run, within the limits. A broker first reads all its logs, so a start takes longer the more it holds.
+A log that has a damaged file or batch, or lacks a segment, is moved into a folder that ends in `-stray`, which you can delete
+once the broker is in sync. An index that does not match its segment is rebuilt. One that goes bad while the broker runs is not believed, and is emptied if it contradicts a new batch, or else rebuilt at the next start.
+
+### When brokers wait
+
+Every acknowledged record was on two disks, and nothing on a disk proves that it is current. So the metadata, and each partition that has no leader, waits while:
+
+- **A replica does not answer.** Two running brokers carry on without the third for as long as need be. But if one of them then restarts, or all were down, they wait for it.
+- **A replica's disk is empty, damaged or seen to be old.** The right one may only be unmounted, and the other two cannot prove that they have all of its records. Such a disk counts as bad until its broker is in sync again.
+- **Only one controller's disk has the latest metadata.** Two ran until the end, so one disk is empty or old while the third broker lagged, and the first may be old too.
+
+### Syncing
+
+Every topic is synced unless it sets `flush.messages`, including those for transactions and consumers' offsets. A job's pulse is not, nor are the topics of a `replicated` job.
+
+Kafka by itself syncs a segment and its two indexes after each append. Tidewater's brokers sync only the segment before they
+acknowledge. The indexes are synced when the segment is full or the broker stops, and are rebuilt after a crash.
+On a lone broker and in a compacted log, a roll waits until the full segment is synced, even in a topic that does not sync its appends.
+
+### Limits
+
+- A record is lost if both disks that acknowledged it go back unseen, as with snapshots of two brokers from one moment. Tidewater assumes that this does not happen.
+  Replace a disk with an empty one, and never with a snapshot.
+- A broker checks its disk when it starts. It serves a batch that goes bad while it runs. A lone broker whose last segment has a bad offset or epoch names that log, and waits until you restore its folder.
+- A lone broker knows of a lost segment from a list in the log's folder. Without a list, as after a crash while Kafka was opening that log, it looks for gaps between the segments of every topic that is not compacted.
+  It may then ask once more about a gap that you have given up.
+  It does not see the loss of a whole folder, or of the end of the last segment. A job reports those.
+- If all disks are empty, the brokers found a new cluster, which has no job. A disk of the earlier cluster is never mixed
+  with it: that broker waits until the others have their disks again.
+- The brokers' exchange needs their ports as Tidewater sets them up, with neither TLS nor a login. In a cluster of two or more, a broker
+  whose `broker.` settings secure either port refuses to start. Whoever reaches either port can read every record. A lone broker's quorum port lets no other machine in.

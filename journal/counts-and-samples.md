@@ -43,3 +43,13 @@ Problems are free text that can quote keys, so all of their texts are withheld.
 ## What failed
 
 The simulator passed a build whose workers stopped at once, since `WarmUp` had no sample of a `Double`. `WarmUpTest` has to run after any change to a message.
+
+## How exact the figures are in 0.5.0
+
+The figures are estimates for the last ten seconds, from about 250 inputs a second on each thread. A key is listed once it has 16 of those samples, which on a busy thread takes a little under 1% of its inputs.
+Only its first 128 bytes are shown, in hexadecimal if they are not printable text. Bins' events are counted exactly, over about three seconds. Standbys' work is left out.
+
+- While a bin is being taken over, the figures of its lane stand still. A new leader leaves a stage out until it has heard of all the stage's bins.
+- If a leader starts during a replay, a counter whose inputs have no output can be too low until the replay ends.
+- When a job goes back to a restore point, its counts go back with it.
+- A job that starts from a savepoint counts from zero. One that comes from a release before 0.5.0 counts from when it gets that release's rules.

@@ -55,3 +55,36 @@ Forms are trees, compared at every depth. They may grow only where old bytes sti
 Adding a time to live is an everyday wish, and we did not grant it. Stored values have neither a time nor a timer, and nothing can list a
 bin's cells. Starting a value's life when it is next touched would be easy, but the keys that never return would stay for ever, and they
 are the reason for asking. Doing it properly takes a filter in the state's merges, and the upgrade's time in each checkpoint.
+
+## The full rules in 0.5.0
+
+For JSON:
+
+- Unknown properties are ignored. A missing primitive is rejected, unless its class starts it at another value than 0,
+  or it is `final` beside a `@JsonCreator`, or that creator assigns it, itself or through its class's methods.
+- Nothing is bent to fit: `1.5` is no `long`, `200` no `byte`, `1` no enum constant, `""`, `"null"` or `"1d"` no number, and no property may come
+  twice. A number in quotes is read, and so is `1450.0` for an integer. NUL bytes at the end are ignored. A `double` or `float` takes the nearest value, so use `BigDecimal` where every digit counts.
+- `java.time` is ISO 8601 text, such as `2027-01-08T09:30Z` or `20270108T103000+0100`, or has the `pattern` of a `@JsonFormat`. A number is rejected, since it has no unit: declare a `long`.
+  So is a time with no offset that its zone skips for daylight saving.
+- A `Date`, `Calendar` or `Timestamp` holds whole milliseconds. A finer time is rejected: declare an `Instant`. So is text that goes on after its `pattern`, and an unknown `TimeZone`.
+- A map may not have two names for one key, such as `7` and `007`.
+- A missing `Optional` is empty.
+- Sets and maps are read in the order of the JSON. Properties, sets and maps are written sorted, except for a field that is
+  declared with an order, such as a `LinkedHashSet`. A key may have no linked field, since equal keys would then differ.
+  An older job with such a key goes on, but no upgrade may keep it. Declare the set a `List`, which has the same bytes, or give the key a codec of your own.
+  State that is already split between two orders stays so, unless you merge it by changing a savepoint.
+
+For objects in state:
+
+- A collection comes back with its order and goes on ordering in the same way. One with no order, such as a `HashSet`, comes back
+  sorted. A comparator cannot be stored, except for the reverse of the natural order.
+- These are kept: the JDK's lists, its hashed, linked, sorted and enum sets and maps, `ArrayDeque`, `PriorityQueue`, its unbounded linked queues,
+  `CopyOnWriteArraySet`, their `synchronized`, `newSetFromMap` and `reversed` views, and any other that cannot be added to, except a queue.
+  A map in access order is kept only as a map, and not reversed. Another, such as a bounded queue or a library's own list, rejects its input.
+- A record's constructor runs at each read. It may check, copy and tidy, but a value that it would change again rejects its input.
+- `@JsonIgnore` has no say here. Make a logger or a lock `transient` or static. If an existing job has such a field that cannot be stored, a put is rejected
+  unless it is a lock, a logger, or equal to what the constructor gives it.
+- A subclass must be permitted by its sealed parent, or listed in `@JsonSubTypes`. Any other rejects its input.
+- An `Object` field holds the JDK's values, collections and maps, and a `Long` in it stays a `Long`. A class of your own in it
+  rejects its input.
+- Two fields that refer to one object come back as two copies.

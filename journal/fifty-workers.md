@@ -128,3 +128,36 @@ The simulated leader takes 0.32 cores with 400 workers and their standbys, and 0
 - Scores are 55% of the appends, at one for each writer and round trip. A drain adds 40% to those, since it spreads bins over writers in other lanes.
 - Late windows and frontiers are still a quarter. Gathering them for longer was not tried.
 - Alerts wait for the slowest of all writers and then make two more trips, so they stay at about three times the floor.
+
+## The set-up for 400 workers
+
+`experiments/many-machines` has scripts that start, load and check such a cluster. With 400 workers, the job
+was running 35 s after the first command. For 400, they add this to the file above:
+
+```ini
+lanes = 100
+bins = 130800
+threads = 1
+coordinator-memory = 4g
+expected-workers = 400
+# Otherwise a full segment is written to the disk at once.
+broker.log.flush.interval.ms = 500
+broker.log.flush.scheduler.interval.ms = 500
+# Each machine names a gateway of the store, in turn.
+store-route = s3://tidewater/fleet?endpoint=http://store-17:5334
+```
+
+```sh
+# On 34 machines, and then on 100.
+bin/tidewater load --config fleet.conf --shard 3/34 --rate 2000000 --vehicles 4000000 --state 100g --log run.hlog
+bin/tidewater verify --config fleet.conf --shard 77/100 --run last
+```
+
+Use four workers and a broker for each lane. Brokers of under eight cores pause for 10 to 20 ms unless `java-options` gives them ZGC, as the scripts do.
+
+Give the store room to spare. A takeover waits for its reads, and they are slow in a store that
+checkpoints keep busy. Give each worker a core to itself, at least. Standbys take the store out of a single worker's
+takeover. They are on by default, so give each worker disk for five to six times its own state, and twice the memory and CPU that it alone needs.
+
+Garage answers a small read 40 ms late, unless the reader's machine acknowledges at once. On Linux, add `quickack 1` to the
+route to each of its machines, on theirs too.

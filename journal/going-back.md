@@ -64,3 +64,17 @@ An event's path gained two checks of empty collections. `experiments/event-cost`
 |---|---|---|
 | Before | 2,997, 3,647, 3,410, 2,937 | 1,478, 1,500, 3,974, 1,544 |
 | After | 2,927, 3,468, 2,786, 2,946 | 1,549, 1,502, 1,590, 1,502 |
+
+## What an acceptance keeps in 0.5.0
+
+In `owners --history`, each bin's history starts again at the restore point, so the new tenures can overlap earlier ones in time. The ordinals at that break are marked as not exact,
+since the earlier tenures' output stands wherever the replay agrees with it.
+
+An upgrade keeps its time, as long as the store, a running leader or any lane still knows of it. Going back does not undo a decision to reject an input either.
+The exception is a lane in which more than 1,024 inputs have broken the job's code since the point, because its ledger forgets the older decisions.
+The replay then tries those inputs again, and all output since the point's checkpoints is listed as possibly abandoned.
+
+In a lane whose bins, times the topics that its stage writes to, exceed 262,144, a new leader has to collect the counts again, which can take a few minutes. Until then a bin's `count` and `reachedMs` are 0.
+
+You need not examine a whole sink. For each partition, `accept-loss` lists a range of offsets that holds all that the latest acceptance abandons, and `--json` has the ranges of every acceptance, in
+`outcome.abandoned`. They are made before the replay, so they also cover records that stand. Start reading at the lowest of them.

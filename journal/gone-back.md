@@ -89,3 +89,28 @@ it adds 20,000 inputs. Each row is one run, on a busy machine, so no time is giv
 
 With 0.1.0 the script fails in the second row, where `verify` reports no log as gone back. The cost for each event was not measured: no code was
 added to its path, except a look at an empty list for each forwarded copy.
+
+## How a loss is noticed in 0.5.0
+
+A *landmark* is a batch's offset, leader epoch, timestamp and checksum. While a partition holds it, it holds all that came before.
+
+| Who | Keeps | Looks for it |
+|---|---|---|
+| Each reader and appender | The last batch that it fetched, or that was acknowledged | After each change of leader or connection. A reader shows nothing new until then. |
+| Each checkpoint | Its reader's landmark | Before a successor reads on. |
+| The leading coordinator | The end of every partition, also in the store | Every 2 s, or every 100 ms times the number of lanes if that is longer. Also at each takeover, and before a new leader places or moves a bin. |
+| `verify` | | It looks for the store's landmarks itself, so it needs the store and no coordinator. |
+
+A log can also lose records and keep its end, as when a segment file is gone. That leaves a *hole*: offsets that no batch holds. It is reported when a landmark lies in it, or when a worker or
+the leader reads across it, and no later record counts until you accept it. Each hole in a partition takes an acceptance of its own.
+
+Only a bridged topic or a compacted sink may be compacted, so a hole there is no loss, unless it takes a sink's landmark that is younger than `input-retention` and the compaction lag. A landmark that compaction has thinned is compared by its offset and epoch alone. A landmark that has been trimmed away does not count as lost.
+
+A loss is reported only once every live broker has answered. If the partition's leader epoch has gone back too, it takes every replica, and the nodes' logs name those that they wait for.
+
+| The partition is | These bins stop |
+|---|---|
+| A source's, an exchange's or a bridged topic's | Those that read it, and a bridge that copies to it. Lanes and later stages that depend on them wait. |
+| A sink's | Those that write to it. |
+| A lane's ledger | That lane's. |
+| The cluster's ledger, `JOB.ledger-0` | All. |

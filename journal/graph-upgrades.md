@@ -63,3 +63,19 @@ All processes shared four cores of a machine with a load of over 100.
 In one further run without kills, adding the topics paused output for 3.5 s. The pause was not measured with large state, where loading the bins will dominate.
 
 An event's path has no new work. A window's closing finds its operator in a map instead of an array, which was not timed.
+
+## The finer rules in 0.5.0
+
+| Codec | May change |
+|---|---|
+| `json` | In state, any class may gain a field that has a `@Default`. Without one, a class's field starts as its constructor with no arguments leaves it, and a record's component starts as null or as an empty `Optional`, if the record allows that. Enums and sealed types may gain constants and cases, except between stages. A class may be renamed. A field or a constant may be renamed if `@JsonProperty` gives its old name, and a case if `@JsonTypeName` does. A key's other Jackson annotations must stay. |
+| `avro` | In state, the outermost record may gain fields at its end, if each has a `default`. Stored bytes do not name their schema, so nested records and logical types must stay as they are. |
+| `protobuf` | A message may gain fields that are not required. It may gain enum values and members of a `oneof`, except between stages. A field may be renamed, but must stay `optional`, packed or a group if it was. |
+| `mapped` | Whatever the inner codec allows. |
+| Your own | Anything, while `type()` stays the same. So change that whenever the bytes do. |
+
+- **The time is recorded for each lane.** A lane that hears of the upgrade only after that time, say during an outage,
+  switches as soon as it does, and the stages that it feeds switch no earlier. `status` then says so, and gives the latest such time.
+- **A version and its time outlast a loss in Kafka.** If Kafka goes back to before an upgrade that added topics, restart all nodes. The coordinators then create
+  those topics again, and `accept-loss` lists them with the other losses. Keep producers away from an added source until its topic is back,
+  because a topic that someone else has created and written to is refused.

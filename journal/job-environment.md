@@ -60,3 +60,16 @@ They keep the old loader and the machine's defaults. With the new ones, a replay
 that the first load, which only learns the job's name, could use the new rules for every job. A jar may throw in its constructor
 under them, and `up` went on to define the job from that load. The name is now learnt under whichever rules load the jar, and all else
 waits for the job's record.
+
+## The surroundings in 0.5.0
+
+| | On workers and in `verify` | In `JobTester` |
+|---|---|---|
+| Libraries | The jar's copy comes before the engine's, for all but Tidewater's API. The codecs use the jar's Protobuf, Jackson or Avro too, and `json` needs Jackson 2.19 or later. | The test's class path |
+| Context class loader | The jar's, so `ServiceLoader` finds its plug-ins and Avro its generated classes. Each version of a job has its own, and so its own fields, static ones too. | The test's |
+| Files in the jar | Read from a copy that the node keeps open. A node that finds one damaged exits. | The test's class path |
+| Exceptions that Java throws | Always have their message | Only with `-XX:-OmitStackTraceInFastThrow`, once the code is hot |
+| Time zone and locale | UTC and `Locale.US` | The same, while the job runs |
+| Default charset | UTF-8. A process that is told otherwise refuses the job. | The same |
+| Order of `Set.of`, `Map.of`, their `copyOf` and `toUnmodifiable` collectors | That in which the elements were given | Random, so assert nothing about it |
+| Hash codes of the jar's enums, `DayOfWeek`, `Month` and Protobuf's messages | Fixed by their names and contents | Random likewise |

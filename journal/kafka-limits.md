@@ -61,3 +61,23 @@ decompressor in Java would need no folder, but we would have to write Kafka's fr
 
 Nothing had to change. `experiments/old-kafka` kept every promise on 3.1.2, with 125,557 inputs and 523 handoffs, and on 3.6.2 with fences by
 transaction and 492 handoffs. Each was one run.
+
+## The versions that were tried, and quotas in 0.5.0
+
+Kafka 3.1 and later work. Earlier ones lack the fetch by topic id with which Tidewater notices a topic that was made again.
+
+| Version | Tested with |
+|---|---|
+| 4.4.0 | Every test. It is the one that Tidewater starts itself. |
+| 3.7.2 | One run of a bridge over history in tiered storage, on one broker |
+| 3.6.2 | One run of `experiments/old-kafka`, fencing by `transaction` |
+| 3.1.2 | One such run, with the default settings |
+
+The last two runs had three KRaft brokers without ACLs, with workers and brokers killed and paused under `chaos watch`. ZooKeeper clusters
+have not been tried. With ACLs, older brokers may allow a marker only to brokers, and a new job then fences by `transaction`.
+
+A quota that the job passes makes it fall behind, and it catches up when the quota allows. `status` names each worker that is held back.
+
+Meanwhile a throttled worker is not evicted as stalled or for being late with a handoff, and the leader is not replaced for a late pulse. A
+leader that is really gone is replaced after 30 s and twice the longest throttle. A worker that cannot reach one broker while another
+throttles it is evicted after about a minute.

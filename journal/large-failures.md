@@ -45,3 +45,26 @@ The scores' waits show that the alerts' are mostly the cold cluster's. In the si
 
 There each node was started at once, as by a service manager. `up` starts coordinators and workers only after it has checked the topics and the fence, which adds their whole start.
 Starting them earlier would let a job run that `up` then refuses, so that was left.
+
+## The times of checkpoints and evictions in 0.5.0
+
+A takeover from the store replays the input since the last checkpoint. These conditions stretch `checkpoint-interval`:
+
+| Condition | The time between checkpoints |
+|---|---|
+| The bin has a warm standby | 60 intervals, or sooner once the thread has had an event in the lane for each 256 bytes of its state there. That count is at least 100,000 and at most two million. |
+| The bin is idle | A minute |
+| Its thread has over 8,192 bins of the lane | Longer in proportion |
+| The lane is over a second behind | Twice as long |
+| The store takes over 200 ms for a small write | Up to six times as long |
+
+| A silent worker | Is evicted after this share of `worker-timeout` |
+|---|---|
+| Its link has closed, as when it is killed | A fifth |
+| All of its bins have warm standbys | Two thirds |
+| Its process started under ten time-outs ago, and its link is open | Twice as long |
+| It is demoted, owns no bins, and its link is open | A minute, whatever the time-out |
+| Most workers, and at least three, are silent or have lately come back from silences | Six times as long, if any has come back |
+| Within 30 s, three workers have come back from silences without a restart | Up to six times as long |
+| It has come back from two evictions in a row, and has not been on time for a whole minute since | Twice as long, and up to eight times after more |
+| Its process runs, but a thread is stuck | All of it, and 10 s more |

@@ -17,3 +17,9 @@ Kafka's own OAuth login lacked a jar, commands ignored the system property that 
 | S3's region | The URL's, then the SDK's chain, then `us-east-1`. With an endpoint, the machine's own region is left out. | The whole chain always. A self-hosted store on EC2 would have been addressed with another region after the upgrade. |
 
 No vendor's service was used. S3's chain ran against one mock on loopback, with instance metadata turned off, so an instance's role was not tried at all.
+
+## How the deployment files were checked
+
+The unit has been checked by `systemd-analyze`, but not run. The image has been built and started by Buildah, on Debian with Temurin in place of its default base.
+A Kubernetes API server has accepted the chart and made its pods, and their commands have run as plain processes, but not under a kubelet.
+Prometheus has run the alert rules and the board's queries against a live job. The board has not been opened in Grafana.

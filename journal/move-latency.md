@@ -132,3 +132,22 @@ With `--state 5g --worker-memory 2g`, the full case's ratio of state to memory, 
 | | Done, s | Steady p99 | With the move | Moved keys | Max | Vehicle windows' p99 |
 |---|---|---|---|---|---|---|
 | 1 to 4 | 46 | 35 | 20 | 20 | 67 | 189 |
+
+## Where promise 4 held and broke before 0.5.0
+
+The separate check moves under 1 GB in back-to-back drains and rebalances. On a VM of eight cores, p99 went from 128 to 119 ms, which says little, since a slow
+steady state hides what a move costs. Performance has larger moves.
+
+**Moves pace themselves for its sake.** With the fixed pace of 0.4.0, it held for every sink in three runs of P1.
+
+**It also needs spare capacity, and does not hold without.**
+
+- It breaks where a drain leaves the other threads about 80% busy apart from their standbys, and for a job whose own timers all
+  fall due together. With such timers on a busy host, moved keys waited for up to 41 s. At 70% and without standbys, it held for both before 0.4.0.
+- It breaks for a bin that has much of the traffic, since all of its keys wait for one handoff.
+- It breaks for a move of 100,000 bins on one thread.
+- Beside a paused and a slow worker, it held for the healthy workers' scores. The faulty workers' keys, alerts and windows waited for tens of seconds.
+  Those runs are of 0.4.0, which did not demote slow workers.
+- With brokers, load and workers on the same eight processors, the p99 of the move alone was 1.8 to 2.1 times the steady one
+  when a worker was added, and 1.7 to 2.6 times for one bin of 1 GiB. With `standbys=1`, `threads=2` and `worker-memory=400m` on
+  12 processors, single drains reached 2.5 times. Those runs are of `7b0da5b` and `d6fd7ac`.

@@ -29,4 +29,31 @@ decode is now rejected where it is found.
 **NEXMark on an overloaded machine.** The first run of `examples/nexmark/run` had a load average above 100. Queries 3, 5
 and 8 had a p99 of 181, 87 and 114 ms steady, and 94, 196 and 88 ms moving, which mostly shows waiting for a core. A
 second was cut short in query 3, at 169 ms steady and 1,319 ms moving, when the load average passed 400 and the producer
-timed out. [The manual](../docs/jobs.md#nexmark) has the present figures.
+timed out. [The manual](../docs/jobs.md#larger-examples) has the present figures.
+
+## A run of NEXMark
+
+`examples/nexmark/README.md` has the method.
+
+| Query | Steady p50, p99 (results) | Moving p50, p99 (results) | Bins handed over |
+|---|---|---|---|
+| 3 | 19 ms, 28 ms (2,430) | 20 ms, 39 ms (2,858) | 3,717 |
+| 5 | 18 ms, 34 ms (200) | 19 ms, 33 ms (202) | 3,160 |
+
+These are from one run of commit `23f3949` with `PHASE=20`, on eight processors that it shared with other work. The
+moving phase includes the gaps between drains. Query 3 was measured with a join of ten minutes.
+
+## The finer rules in 0.5.0
+
+A `Measure.sum` wraps around as Java's `+` does, so it is exact whenever the whole sum fits in a `long`. `Aggregate.sum` rejects the value that would overflow instead.
+If one measure's function throws, the value is rejected and counts in none of them.
+
+An upgrade keeps the open windows if the measures have the same names, kinds and order. To take over windows that a codec of your own has stored, give that codec's `type` as the
+first argument. It must have written the same numbers in the same order, with `putInt` for a `minInt` or a `maxInt` and with `putLong` for the others.
+
+For `dropRepeats`:
+
+- The interval runs from the value that passed, and repeats do not prolong it. So the state is two small entries and a timer for
+  each id that passed within one interval. An upgrade may change the interval, which then holds for the ids that are remembered.
+- Ids are compared by their bytes, within one key. To compare them across keys, `keyBy` the id first.
+- A value whose id is null is rejected. A value that is rejected later in the same stage does not use up its id.

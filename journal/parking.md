@@ -44,3 +44,20 @@ With `stuck-inputs = skip`, three inputs that fill the heap held the job up for 
 
 The change to an event's path is lost in the noise. In three runs of `experiments/event-cost/run`, an event took at least 2,697, 2,213 and 2,806 ns of thread CPU before, and 2,588, 2,283 and 2,257 ns after.
 It allocated 1,502, 1,502 and 3,998 bytes before, and 1,542, 1,502 and 1,543 after.
+
+## The limits in 0.5.0
+
+| The call | First call | Second try |
+|---|---|---|
+| Computes, or waits for a file, a socket, a class or a `synchronized` block | 10 s | 20 s |
+| Sleeps, or waits for a queue, a lock, a future or a parallel stream | 20 s | 40 s |
+| Allocates while the heap is nearly full of live objects, or finds it full | 70% | 90% |
+
+Sleep counts half against a `--limit` too. A call has 2.5 times as long while a class initialises.
+Time does not count while the process is paused, while the call's thread waits for a processor, or while Tidewater reads state for it.
+
+- A standby runs the first call as well, and so restarts along with the owner. It makes no second try, and waits for the decision or for the owner's next checkpoint.
+- Tidewater sometimes calls your code ahead of its turn, to fetch state early or to add up totals. If such a call is stuck, the worker restarts and does without those calls for a while. A `toString` that loops in `tidewater key` restarts it too.
+- A call must not return while a task of its own loops on. A later input that waits behind that task gets parked.
+- `JobTester` has no bins to park. It stops the call, and fails the test with the stack.
+- During a rolling upgrade, workers of the old release keep their old rules. `skip` and `retry` are refused until every node is upgraded.

@@ -35,3 +35,31 @@ empty, since a promotion could help a pair of workers that the ordinary passes n
 On a local cluster, a daily plan kept its copies through a change of leader, and its three handoffs were cut 45 to 58 ms after their time. Every output was right.
 
 The simulator's check of schedules at first also ran where the cluster's ledger loses records. There a day is rightly planned again.
+
+## The thresholds in 0.5.0
+
+A plan with a start time copies ahead, so that only the handoffs are left by then. It begins a minute before the slowest pace would have to. A step of any
+rebalance is rolled back if its destination has meanwhile got its share in another way. In a job with a bridge, a handoff can wait for seconds while
+the bridge's time rests. A step of `move --at` is rolled back if such an earlier move of its bins has not ended 0.1 s before its time.
+
+A dry run shows how busy each worker would be, and warns above 75%. Above 90% a worker cannot keep up, and the dry run says that steps would wait for capacity. It also prints an id such as `p1-2`,
+with which `plan apply` starts that very plan, at its `--start` time unless you give another. That is refused after ten minutes, and once the workers, the leader or the bins' owners have
+changed, or another plan has been applied.
+
+Plans live in the ledger, so they outlast a leader. At most 32 may be waiting to start, or for their `--at` time. A `move` is refused if it names bins that its
+destination has now, and that another plan is to take away first. Of those that are over, the last
+256 are listed, or fewer if they have over 10,000 steps.
+
+A plan evens out CPU and state. It first hands bins to their standbys, as far as that leaves the workers even, and copies only the rest. It gives less to a worker that is slow or has a small disk. It fills no disk beyond 70%
+of what the worker's files and the free space add up to, and a drain or move that would have to is refused. Workers on one
+file system each count its free space as their own. A takeover does not look at disks.
+A new leader has few figures of load, so for its first two minutes a drain counts each bin partly as an average one of its stage.
+
+A worker that comes back from a restart or an eviction with under half of its share is given the rest after 15 s, by a
+plan like any other. Each further return within 20 minutes makes that wait four times as long, up to 16 minutes. It is not given any once you have moved bins off it. Drain a
+worker to keep it empty. A new worker waits for `rebalance` or the autopilot.
+
+Each day's plan is made ten minutes before its time, copies ahead, and hands over at that time. It is listed as `daily`, also if it had nothing to
+move, and cancelling it skips that day. The zone defaults to that of the machine on which you give the command. When the clocks skip the time, it comes
+that much later, and when they repeat it, the first counts. A time that passes while no coordinator leads is made up within the hour, and otherwise left out.
+There may be 24 schedules.

@@ -94,3 +94,12 @@ No run has shown it to lower p99 here, so **it stays off**.
 on a shared machine, moved keys waited for up to 2.2 and 4.8 s, which the workers' own latencies did not show. That points to the time between a release and the successor's start.
 
 [A later entry](full-size.md) traces those waits, and has M5 at full size.
+
+## The thresholds in 0.5.0
+
+A worker is overloaded if it has been over half a second behind for three seconds, and is not on course to catch up in five more. Moves slow
+down when they raise latency, but those that take bins from an overloaded worker go at the top pace. They hand over at about that worker's own
+place in the input, and so count as not cut at the agreed time. A rebalance gives an overloaded worker nothing.
+
+The autopilotrebalances when a worker has been 25% off its share for 20 s, at most once a minute, and then leaves the bins that it has moved alone for half an
+hour. It takes bins from an overloaded worker at once, and fills one that has no bins after 5 s.

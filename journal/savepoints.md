@@ -54,3 +54,17 @@ A cursor takes the snapshots of all its bins in one step, so a thread with tens 
 | `experiments/fault-scripts/savepoints/kills.sh` | Six savepoints equalled its model, after up to 530,991 events. The stopped job's output was exactly that of the input before T. |
 | 147,456 bins on two workers, with the store and the savepoint on SeaweedFS | Two savepoints of 51 MiB took about a minute each, and `verify` passed. |
 | The four rules in `sim/mutations` | Seeds 0, 19, 52 and 256 noticed their removal. |
+
+## What each failure does in 0.5.0
+
+| What happens | What becomes of the savepoint |
+|---|---|
+| A worker dies, or a bin moves | The next owner goes on with it. At most about 1 GiB, or one larger bin, is copied again. |
+| The leader dies, or the whole cluster is restarted | The next leader goes on with it. |
+| A worker hears of it only after its time, or an upgrade has begun in only some lanes | The leader tries a later time, five times in all. With `--at`, it fails. |
+| A worker cannot write to the place for a minute | It fails. |
+| A bin is parked, or Kafka has lost records | It is refused, or fails. |
+| The job is behind its input | It waits until the job has reached its time. |
+| A lane's time has leapt into the future | It fails, since that lane has passed every time that the leader tries. Take an offline one. |
+
+A job of an earlier release can take savepoints once all of its nodes run this one.

@@ -28,3 +28,12 @@ its comment, and a no-break space became part of a value. For `store`, either wo
 We withheld each Kafka permission in turn. Without Create, DescribeConfigs, Read, Write or a way to fence, no job can be
 created. Without Delete it runs and moves bins, and only trimming fails. The first four were all reported as "needs Alter
 on the cluster", which sent operators to ask for the widest permission of all; the messages now name the topic's.
+
+## How secrets and permissions are tested
+
+`SecuredClusterTest` runs real processes with TLS everywhere, on a broker with SASL and only the permissions above, once
+for each way of fencing. It withdraws Create and DescribeConfigs on the topics, drains a worker, kills another and verifies every
+output. It also checks the listening sockets, calls each endpoint without the token, and searches logs, command lines and
+answers for the token, Kafka's passwords and the job's secret. `S3SecretTest` searches the S3 client's finest logs, errors and
+requests for its secret. `NodeSecretsTest` runs a bridge with its state in a mock of S3, and every logger at its finest level. It kills a worker, has the store refuse and
+deletes the topic, and searches the nodes' command lines and logs for all of these secrets.

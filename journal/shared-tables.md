@@ -55,3 +55,40 @@ The first version took a bridge's time to 749 ms before it had proved anything, 
 ## What is left
 
 An upgrade cannot add a table, since running nodes would have to learn of its topic. A source that stays idle keeps its checkpoints' time, and with it the log from then on.
+
+## The full rules in 0.5.0
+
+Some records take effect at another time:
+
+| The record | Takes effect |
+|---|---|
+| Took over a second to reach Kafka | At its usual time if that is still possible, and otherwise as if it had been sent when it arrived. |
+| Has no timestamp, or one that is over a second in the future | As if it had been sent when Tidewater first saw it. |
+| Follows one with a later timestamp in its partition | Together with that one, so each key's changes keep their order. |
+
+The leader records every change with its time in the topic `JOB.tables`. Workers and `verify` read only that, so they always agree.
+
+Give workers enough heap for the decoded rows, and for about five copies of each view if the table changes every second. They also keep up to ten minutes or 16 MiB of earlier changes.
+A replay from before that reads its versions from `JOB.tables` again. That topic is kept for `input-retention`, and back to the time of the oldest checkpoint that may be needed.
+
+`status` reports each of these as a problem:
+
+| What happens | What the job does |
+|---|---|
+| A record has no key, has more than 4 MiB, or would take the table past its limit | It leaves that change out. `status` gives the last such offset for a day. Send the record again when you have mended it or made room. |
+| The job's codecs cannot read a row | It goes on without that row until you replace or delete it. |
+| A view's function throws an exception | It rejects the inputs that read that version of the view. |
+| Retention deletes records that the job has not read | It goes on without those changes. Rows that it has read stay in the table. |
+| Most clocks have been ahead together | The table cannot change until that time has come. Give `set-time-back`, or go on from a final savepoint if the job had no input meanwhile. |
+| The topic is deleted | Inputs wait until it is there again. |
+| The topic loses records, or is made again | The table is loaded anew, and from then on has what the topic holds. Earlier results stand. |
+
+### Upgrades, savepoints and losses
+
+An upgrade may change a table's codecs, its views and who reads it. To add or remove a table, or to change its delay, start the new version from a final savepoint.
+
+A savepoint holds the tables as of its time. A job that starts from it on the same topic goes on with exactly the changes that were still to come. If the table is new, or the job
+is on another Kafka, the topic is loaded first.
+
+If Kafka loses records of `JOB.tables`, all bins stop until you accept the loss. The lost changes are then read from their topics again, and the replay replaces any output that differs.
+With `--keep-state`, you may have to give up the job's exchanges.

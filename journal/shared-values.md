@@ -56,3 +56,34 @@ We emitted and shared 28 kinds of value from the JDK, Guava, Jackson, Avro and P
 An object that two runs both meet is taken for a constant. That holds only if a job keeps no changing objects in its fields, which its rules already forbid. The bytes that a
 job's own codec takes with `borrow` are reused too, and a test showed one reader seeing another's change to them. So a function whose
 stream is guarded now reads its state with `decode`.
+
+## What is guarded in 0.5.0
+
+| The value | What happens for each event |
+|---|---|
+| Its class is immutable throughout, such as a record of strings, numbers, enums, `java.time` values and Protobuf messages | Nothing. |
+| It has arrays, collections or fields that are not final, and no reader changes them | Those parts are noted, and compared after each reader. All readers get the same object. |
+| A reader changes it | The others get a copy. The input is run twice, or four times if the value came from `emit`, and more often if it leads to constants. Only the last run has any effect. |
+
+On the fleet job's events, which take about 1.6 µs, guarding one array adds about 0.2 µs, and changing it after `emit` adds 18 µs
+(measured with `experiments/event-cost`). So build a new value instead of changing a shared one, or turn the guard off.
+
+The extra runs tell the input's own objects from the job's *constants*, which are the objects that its fields keep. A constant is never copied,
+so `==` holds for it, and a value may point to a table of any size. A job must not change its constants, other than to fill in a field on demand.
+
+### Values that cannot be guarded
+
+An input is rejected, with a reason that names the cause, if a shared value has any of the following. Constants do not count.
+
+- An object of the JDK whose changes cannot be seen, such as an iterator, a stream or a `Random`.
+- More than 200,000 objects that can change or that lead to one, or more than a million fields and elements in those.
+- A change that calls for a copy of something that cannot be copied. That is a lambda, an exception, a `LongAdder`, a `StringJoiner` or the like,
+  or a record whose constructor alters the values that it has already accepted.
+- A change that calls for a copy of a view, such as a `subList`, a `reversed`, a map's entry or a `ByteBuffer`, if the value also holds something that the view may be showing.
+  Java does not tell what such a view shows, so the copy could not follow it.
+
+Of the JDK's mutable classes, Tidewater can copy arrays, collections, maps, entries, `Optional`, string builders, dates, calendars, `BitSet`, `ByteBuffer`,
+single atomics and summary statistics.
+
+In a copy, a view of a whole collection, such as `unmodifiableList` or `keySet`, still shows that collection. A `HashMap` or `HashSet` iterates as the original would have.
+Other collections for which Java promises no order, such as `ConcurrentHashMap`, keep their contents, and may iterate in another order.

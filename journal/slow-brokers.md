@@ -62,3 +62,15 @@ Kafka has no call that takes a replica out of the in-sync set. These come closes
 - **Unregistering the broker** affects every topic of the cluster.
 
 So `status` asks the operator to repair or stop the broker.
+
+## The thresholds in 0.5.0
+
+| Question | Answer |
+|---|---|
+| What counts as slow? | In 14 of 20 checks, which come ten times a second, the broker's answers or its copies are at least 20 ms late, and four times as late as those of its peers. |
+| What if all brokers are overloaded? | None stands out, so nothing moves. At most one replica of a partition counts as slow at a time. |
+| Can a record be lost? | No. Tidewater only changes the order of a partition's replicas, and asks Kafka to elect the first, which must be in sync. |
+| Which partitions move? | Those of the job's sources, sinks, exchanges, ledgers and pulse. A bridged topic, other people's topics and partitions with more than three replicas stay as they are. |
+| When does the lead return? | The problem goes five seconds after the broker has recovered, and its partitions return 30 to 40 s later. Each relapse doubles the 30 s, up to 32 minutes. |
+| What if the coordinator is replaced meanwhile? | The former orders are in the checkpoint store, so the next leader restores them. |
+| What if I reassign a partition myself? | A broker is not judged while it copies the partition. The partition is left alone while it moves, and keeps your order if you gave it other brokers. Check the result if a broker was slow meanwhile: a reassignment that begins at the very moment of a change of leader can be undone. |

@@ -73,3 +73,38 @@ The limit was 25 ms at first. A sleep of 20 ms hides that much of a stop, so the
 **And the 15 s that a new process gets ran out while it was idle,** so its first input met cold code with no allowance. Only time with input counts now.
 
 An owner also gets 0.1 ms more for each bin that it has to release. With 100,000 bins, every demotion had ended in an eviction.
+
+## The thresholds in 0.5.0
+
+Five times a second, each worker tells the leader how far it has applied each lane. A standby runs the same input on another machine, so the leader can tell
+a slow machine from slow work. It demotes a worker when all of these hold.
+
+- The worker is late in one of three ways:
+  1. It is over 300 ms behind in three reports in a row, is not catching up, and does not wait for the network.
+  2. It is over 50 ms behind on average for about two seconds, and is not catching up.
+  3. It stutters: in each of five reports in a row, its thread has been kept from running for over 20 ms at a stretch. A tight CPU quota does that.
+- Each of its bins has a warm standby with under a quarter of that delay, and most other workers have as little.
+- Its process has run for 15 s while the job had input.
+- It is not just back from a single stall. A worker that stood still once gets as long again to begin catching up.
+
+A hot key delays its standby too, and so do a slow broker and an overload of the whole cluster. None of them demotes a worker.
+
+The demoted worker is asked to hand all of its bins over at once. If it has not done so within 0.3 s, or 0.5 s in the second and third cases, it is evicted. Such a handoff is no plan's step, so it shows in `owners --history` and the leader's log, and not in `moves`.
+
+The leader demotes at most one worker in a minute, or 2% of them in a large cluster. It stops once a third of the workers are demoted, and while several workers keep missing their heartbeats.
+All times on this page, except the reports' pace, are in proportion to `worker-timeout`. Raise that on machines whose speed varies a lot.
+
+### The trial
+
+A demoted worker goes on following bins, but those get other standbys too. No plan gives it bins unless there is no other worker to take them.
+When it has followed for a minute without falling behind its peers, a rebalance gives it its share. That minute doubles each time it is demoted again within an hour, up to 32 minutes.
+A worker that never passes gets another chance after 30 times as long. A new leader begins the trial again.
+
+A worker that is evicted twice in a row for its silence, and comes back without a restart, is demoted too. While it owns nothing, it is evicted only after a minute of silence.
+
+### Limits
+
+- A worker is not demoted while any of its bins lacks a warm standby, and so never with `standbys = 0`.
+- Only the applying of input is compared. A worker that reads promptly, but whose output is acknowledged late, is reported and not demoted.
+- A worker that has been given far more than its share can be demoted, if its standbys keep up with that load between them.
+- Later stages still wait out a pause that is too short for a demotion or an eviction.

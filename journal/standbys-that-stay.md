@@ -34,3 +34,22 @@ A run that has forgotten its place cannot be fetched again, so a corrupt local f
 ## Not built
 
 Standbys' cells do not leave the cache before owners'. A worker whose cache holds its busy cells only once used to shed standbys, and now keeps them and reads more from its disk.
+
+## The thresholds and limits in 0.5.0
+
+A thread runs its standbys when it has nothing else to do, for 0.2 ms at a time. Unless the machine has an idle core, it also
+rests while it is over two thirds busy. However busy it is, its standbys get a tenth of its time. No output waits for a standby to catch up.
+
+When time is short, standbys fall behind. They keep their files and their place in the input, and catch up when the load falls.
+A standby that is behind its owner's last mark keeps none of its output, which makes its events about a sixth cheaper.
+A standby loads a newer checkpoint only if it is over 15 s behind that checkpoint, and loading costs less than catching up would.
+A takeover chooses between a late standby and the store in the same way.
+
+- After about 25 minutes a standby no longer shares any files with the store's checkpoints. If it becomes the owner after that, its first checkpoint
+  uploads the whole bin. Output does not wait for that, and the earlier checkpoint stays current meanwhile.
+- Standbys share their thread's cache, and its budget for timers and open windows, so its own cells and timers go to disk sooner.
+- A standby runs the job's code too, so a call that never ends holds up both threads, and restarts both workers.
+- A job that is not deterministic drifts apart from its standby. The bin then stops at its next handoff or takeover, and `status` says why.
+  If its owner dies in the moment between a checkpoint and the next mark, the standby cannot be compared, and loads that checkpoint.
+- A bridge, and a lane with over 262,144 bins times outputs, keep the frequent checkpoints. In such a lane a takeover always loads the latest one.
+- No standby is added until every node runs 0.3.0.

@@ -81,3 +81,24 @@ With so little state, later checkpoints replaced some of the directory's files b
 - A worker does not know which spare files are still current, so the limits in bytes and time can drop a last copy.
 - Cells in memory are not a source for a repair. Jars and recipes under `versions/` are not checked.
 - Nothing was run at the size that the costs above are worked out for.
+
+## The checks and their rates in 0.5.0
+
+The leader checks the store in each round of `cleanup-interval`, four lanes at a time. Where listings and manifests would come to over 4 MiB/s, lanes
+skip rounds, for up to five minutes: at 6 TB they are swept about that often. A worker whose disk is crowded with spare files has a round begin every 5 s. Workers repair what it finds, and no command is needed.
+
+| Damage | Is found |
+|---|---|
+| A file is gone, or a checkpoint's manifest is corrupt | In its lane's next sweep, from the listing and the manifests that collecting reads anyway. |
+| A file of state is short, or has wrong bytes | When its turn comes to be read back. The leader reads 4 MiB/s, or as much more as it takes to read all live files in a day. |
+| Either, in a file that a move or takeover needs | Within about a second of the failed read. |
+
+For 6 TB that is 70 MB/s, and about 1.5 million requests a day whatever the number of workers. A sweep reads at most six
+minutes' worth, so a longer `cleanup-interval` makes a pass longer too.
+
+A bin cannot go back on its own if it has rejected an input since the point, and its lane has rejected over 1,024 more. The ledger has forgotten that decision by then, and a replay might count the input.
+Such a bin waits for its files, and `status` names it. If you cannot put them back, give `tidewater accept-loss --yes`. The whole job then goes back and tries those inputs again.
+
+`status` also reports a store that refuses to delete old checkpoints, or has not finished a request in 30 s.
+
+Nodes put back the jars and recipes under `versions/` that they have used, even before a restart: a lost one within 15 s, and a corrupt one within ten minutes.

@@ -68,3 +68,14 @@ A job that uses none of this passes a few more branches for each event, and one 
 | 3 | 2146, 910 | 2123, 856 |
 | 4 | 2029, 1086 | 2037, 1042 |
 | 5 | 1997, 1086 | 2094, 1042 |
+
+## The limits of compacted sinks in 0.5.0
+
+- If the whole job is killed while it is sending, and stays down for longer than that lag, it may wait for `accept-loss` and then repeat its last seconds.
+  A job that was stopped with `down` just goes on.
+- When you accept a loss in Kafka, each key whose last record is in doubt first gets its former value again, or a tombstone. Those records have the header `tidewater.restored` in place of `tw`.
+  All later output is then sent again, so consumers see repeats, and every key ends with its right value. The bins wait meanwhile, since their workers have to read the sink's whole partition.
+  Accept the loss within the lag, or raise the lag. Otherwise a key gets a tombstone in place of a former value that Kafka has removed.
+- A restore can take over a compacted sink only if its stage's lanes are a multiple of the sink's partitions, which stay as they are.
+
+`verify` lets a record be missing from a compacted sink only if its offset is vacant, and if it is a tombstone or its key has a later record.

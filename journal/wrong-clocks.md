@@ -67,3 +67,29 @@ Marks and checkpoints now record no offset behind those in the ledger.
 | **Go back to a restore point, and put a ceiling on the stamps** | State equals a run over the corrected input. The job's start serves as a point while all input is left. |
 
 With `experiments/fault-scripts/clocks/time-set-back.sh`, the fleet job closed windows again after a leap of eight days, once under 0.4.0 and once under 0.5.0.
+
+## The rules in 0.5.0
+
+The leader takes the median of its own clock, each broker's clock, and the workers' clocks, which have one vote together. A worker does the same
+with its own clock, the brokers' and the leader's result. While the brokers are within five seconds of that median, every node goes by them.
+`status` names each clock that is further off.
+
+Standby coordinators hear the workers' clocks too, so a new leader has their vote from the start. Only a node that has heard from no peer, and from just one broker, has two votes.
+If those disagree, it takes the earlier time until it has a third.
+
+### Timestamps that cannot be right
+
+An event normally counts at the timestamp that its broker gave it. A lane doubts a timestamp that is more than five seconds later than all before it,
+and waits at that record until the doubt is settled.
+
+| Case | What happens |
+|---|---|
+| The lane was idle, or the job was stopped | A worker confirms that the time has come, and the event keeps its timestamp. That takes one more trip through Kafka, and no leader. |
+| The broker's clock is ahead | The leader overrules the timestamp. The event counts at the time of that ruling, or at the next sound timestamp in its lane if that is earlier. |
+| The source has been set to `CreateTime` | Every producer's timestamp is overruled in the same way. |
+| The broker's clock gains time in small steps | Once it is five seconds ahead, its timestamps are overruled too. |
+| The broker's clock is behind | The lane's time stands still until the clock is right or has caught up. Its events count at that time, and windows and later stages wait. |
+
+While a lane's timestamps are being overruled, it needs a leader and its output comes a little later. Confirmations and rulings are
+records in the lane, so every replay and `verify` come to the same times. A lane that has a backlog reads it once
+more to find such a record. Bridges have rules of their own.
