@@ -51,3 +51,16 @@ all three runs unfinished: the old build's after 300 s, and two of partial build
 - An idle bin still has its `Agenda`, its `WindowTables` and its own arrays of counts.
 - A writer takes up all bins of one ledger record in one cycle. In two of five runs, a new worker that was given 112,500 to follow was evicted for not reaching the log. That did not happen
   in the two runs of the old build. We did not trace it.
+
+## What the upkeep looks at in 0.5.0
+
+| Work | Looks at |
+|---|---|
+| Frontier reports | No bin. A cursor keeps its `ReportedFrontiers`, and a tenure reads them when it ends. |
+| Replay checks | A bin whose output has decided its check, or whose cursor has reached the time of its cut (`CheckAlarms`). |
+| Load reports | The bins that have changed. `BinCensus` keeps all bins' figures in arrays. |
+| Checks for damage | New copies. It looks at all bins only when the backend has found damage or its disk fails. |
+| Marks and checkpoints | No bin while the lane and its sinks stand still (`Unrecorded`), apart from a checkpoint each minute. |
+
+In a lane that moves, idle bins still get their turns of marks and checkpoints, because a takeover reads from the oldest of those. A turn has at most 1,024 bins.
+A follower of such bins starts right after their turn, so that it has little to replay.

@@ -17,3 +17,15 @@ later plan can use its bins. This deleted the forced commit and `Member.burdenUn
 The change was not timed by itself.
 
 **Price.** A drain can now wait for ever, and so can the bins of a worker that wants to stop. The lag of a slow broker looks like a lack of capacity too.
+
+## Steps and their limits in 0.5.0
+
+If the owner is overloaded, the step goes at the top pace. It is committed once the destination has the files, is gaining on the lane (`CatchUp`), and is at most twice as far behind. Following
+further would be wasted, since the output from the owner's place on is still to be sent.
+
+Following is also the test of what a destination can carry. If its own bins fall ever further behind, or its followers have come no nearer for ten seconds, its steps are *set aside*. It keeps
+their bins as it keeps standbys, in its spare time. `Mover` then tries one of those steps at a time, whenever the destination keeps up with its own bins.
+
+A step is a range of one lane's bins, with at most 128 MiB to copy. It usually has up to 256 bins. In a stage of very many bins it has up to 1,024, as long as those are
+at most a hundredth of the stage's bins and of its load. Steps that share a replay are ready together. Unless they have a planned time, no further one is committed while
+256 bins are changing hands between the same two writers, since their tenures start one by one. That holds for an overloaded owner too.

@@ -93,3 +93,20 @@ Nothing was lost. The host was worse in two of the three old runs, so the gain i
 
 - That `PerMethodTrapLimit=0` protects the tail at a closing. It had been chosen in a trial that changed several flags at once.
 - That small machines would do for this. They resolve costs, but a tail needs more runs than were made, or a larger machine.
+
+## The speed mechanisms in 0.5.0
+
+| When | Class | Does |
+|---|---|---|
+| Always | `state.memory.CellPrefetcher` | Remembers where each key's cells were, and loads them into the processor's cache a few events ahead. |
+| Always | `RowPrefetcher` | Does the same for each key's rows of the windows that most events have lately fallen in. |
+| Records have waited for a frontier | `AgendaLookahead` | Tells those two the keys that are due next, as `Lookahead` does for the records that a cursor is about to read. |
+| A cell is not in memory | `Detour` | The event is abandoned until the read has finished. Other bins go on, also with the fresh records that come meanwhile, and the waiting bin's later records are rehearsed, each up to its first cold cell, so that their reads overlap. That is repeated for those that need more cells. |
+| An input has read 1,024 cells or 4 MiB | `Step` | It reads further cold cells from the disk at once, since starting again might never end. |
+| A timer's or a waiting record's cell is not in memory | `AgendaSearch` | Rehearses the next ones of all the cursor's bins, for as long as that finds cold cells. |
+| Memory is short | `state.cache.Spill` | Writes out the changed cells that have gone cold. Busy ones wait for a checkpoint. |
+| Windows close within two seconds, and have stopped changing | `Draft` | Works out their outputs early. The closing sends a drafted output if the window's total is still the same, and runs the job's code otherwise. |
+| Timers are near | `Preparation` | Sorts the next second's timers, so that a key's can be found at once. |
+| A crowd of timers is due | `Dispatcher`, `KeyTable` | Lets events pass them wherever that changes no sink's order. That is so for every output which no timer can feed. Sealed rows are simply ignored, and a window's cell says when it closes. With other timers, each event looks up its key's and runs them first. |
+| The cluster is large | `Beat`, `kafka.Cadence` | Has all writers fetch at the same moments, and send what a fetch has led to in one request. |
+| Timers' output leaves | `kafka.BurstWindow` | Limits how much of it is in flight to each broker, so that events' output does not queue behind it at the brokers. |

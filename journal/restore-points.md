@@ -56,3 +56,39 @@ every 14 s. The longest single step was 158 ms for the first point and 90 ms for
 | `Rewinding.trimmed`, 80 seeds | All passed. |
 
 The clone's first run showed that `up` told the operator of a copy only to see `accept-loss`, which would take the original's store. The warning now comes with the first listed loss.
+
+## The rules in 0.5.0
+
+### What a point holds
+
+A point names a checkpoint of every bin, and has a *seal*. The seal notes the end of each sink, exchange and source, and the last batch there.
+It is taken in that order, so everything before those ends derives from input that the seal covers. As long as Kafka still holds all of those batches, the point is whole.
+
+The checkpoints are ordinary ones, so a point costs the workers nothing. The leader pins new checkpoints every five minutes. In between, it adds a new
+seal for the same checkpoints every two seconds, or with over 20 lanes once in a tenth of a second for each lane. Older seals are thinned out, so a job goes back about twice
+as far as its loss reaches, at most.
+
+### How long points are kept
+
+The files of a point are never deleted while it is kept, and the input since its checkpoints is never trimmed.
+
+A new point is *settled* once it has been in the store for a whole interval and all of its files are still there. It is *proven* once the leader has also read those files back.
+The newest settled point always stays. These stay too, until the job has run for `input-retention` since they were taken:
+
+- The two newest proven points, and the one that is being read back.
+- The points that were the newest when a leader began, after a restart or a failover. Of these, the oldest and the newest stay.
+
+So there are usually three points, the oldest 10 to 15 minutes old, and up to two more after restarts. Points share their unchanged files. The usual three take as much room as
+15 minutes' changes to the state, and each of the others can take as much as the whole state.
+
+If `input-retention` is under 20 minutes, the interval is a quarter of it, and at least a second. A store that acknowledges writes from memory must have written them out within
+one interval. Some S3 servers do acknowledge from memory, and Linux takes up to 35 s. So with an `s3://` store, points and their input are kept as if `input-retention` were three minutes at least.
+
+No point is taken or dropped while a loss is open. While a lane's files are damaged, no new checkpoints are pinned and none are dropped. Input is then kept in every lane, so watch the brokers' disks.
+Workers repair only their newest checkpoints, so a store that is put back from a backup loses the later points. The leader takes a new one as soon as the repairs have ended.
+If the leader cannot take a seal for five minutes for another reason, `status` lists that as a problem.
+
+A job of an earlier release gets its first point when its format has risen to 5. The *reserves* that 0.4.0 kept for damaged bins stay until a point is settled.
+
+`up` and `node start` also refuse a copy of a cluster's directory while the original is on the same machine with the same store. A store that only 0.4.0 has used has no restore point, but has a note of its directory in `home/folder`.
+They refuse any other directory until you delete that note. An earlier release left no note, so they refuse a directory whose nodes last ran at another path, until you delete its `cluster.json`.

@@ -243,3 +243,21 @@ Three seeds of 50000000 to 50099999 failed at 5b5f5c6. None lost, doubled or alt
 ## 100,000 seeds, for 0.4.0
 
 Eight seeds of 4000000 to 4099999 failed at 8fb0a0f0, each with the stall of [seeds-7](bugs/seeds-7.md). None lost, doubled or altered an output.
+
+## Runs with a loss in 0.5.0
+
+One seed in 25, from 13 on, is a run of `Rewinding` instead. One partition or all of them go back by up to 20 s, and producers go on.
+The processes live through that, or one sleeps until afterwards, or the workers die, or all do. Leaders are killed before the loss,
+after it, and during its acceptance. The job counts numbered inputs, over a source, a bridge and an exchange.
+
+Status has to name each partition, just the lanes that use them have to stop, and one command has to set them going. Bins may move and workers die during the replay, and
+some runs have a second accident. `SurvivorsCount` then finds the surviving inputs in the logs alone. Their last answers have to count each key's survivors exactly, every other
+answer has to be listed as abandoned, and nothing may be answered twice unless an original was lost.
+`sim/run 13 1000 4 20 25` runs a thousand of these seeds alone.
+
+Some of them keep the state instead, and so does one seed in 50, from 44 on. Those have several lanes, frequent checkpoints, and losses in sources, exchanges and bridges.
+A third of them also trim input and drop restore points so soon that the backup is often older than every point.
+At the end, `KeptStateCounts` asks every key of every stage which inputs it has had. Each surviving input must be there once, and so must each lost one that a checkpoint had.
+Any other lost input may count once, in all stages or in none. The only exception is a record from around the loss in an exchange that the operator gave up, and the command must have had a reason to ask for that.
+The consumers' rule must pick just the answers that agree with the state. After a single accident in which no output has expired, `OutputGoesOn` also demands that input since the acceptance is answered exactly once.
+`sim/run 44 1000 4 20 50` runs these seeds alone.

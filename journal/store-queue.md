@@ -21,3 +21,19 @@ uses send less. `StoreQueueTest` checks the shares on a model store, and `SlowSt
 
 In [the attempt at full density](full-density.md#on-separate-machines-the-attempt-at-s3-failed), eight workers started cold under load. Each made about 5,500 awaited requests and 1,700 for recovery in two minutes, so neither starved. But the awaited ones had
 queued for 13 s on average. The queue divides a store; it cannot make one faster. Whether more of that store for the copy would have ended the wait sooner was not tried.
+
+## The shares in 0.5.0
+
+A worker's requests to the store take turns in one `state.io.StoreQueue`. It allows 16 requests in flight for each core, up to 64, or
+an eighth of the heap in bytes, up to 256 MiB. The uses that have work divide that by their shares, and each may always have one request in flight.
+
+| Use | Share | Is for |
+|---|--:|---|
+| `AWAITED` | 16 | Cold cells, manifests, and a takeover's indexes and newest runs |
+| `RECOVERY` | 8 | The rest of a takeover's files |
+| `CHECKPOINT` | 2 | Uploads |
+| `COPY` | 2 | Followers' files, within each writer's rate |
+| `REPAIR` | 1 | Rewriting damaged files |
+
+The last three use at most half of their shares. When their answers take over 200 ms, and as long again for each 4 MiB, they send less by the
+square of that excess, and checkpoints become rarer. That is how a worker gives way to another's takeover.
