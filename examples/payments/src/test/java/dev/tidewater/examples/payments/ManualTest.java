@@ -32,15 +32,18 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
-/// Runs every Java example in `docs/jobs.md`, `docs/device-time.md` and `docs/concepts.md`.
+/// Runs every Java example in the pages of the manual that `PAGES` lists.
 class ManualTest {
     private static final String PACKAGE = "java/dev/tidewater/examples/payments/";
+
+    private static final List<String> PAGES =
+            List.of("concepts", "first-job", "jobs", "codecs", "bridges", "device-time");
 
     record Charge(String id, long cents) {}
 
     record Visit(String page, long atMs) {}
 
-    record Fix(long atMs) {}
+    record Fix(String vehicle, long atMs) {}
 
     static final class Uploads implements KeyedFunction<String, Fix, Fix> {
         static final SortedMapState<Long, Fix> HELD =
@@ -88,13 +91,46 @@ class ManualTest {
         String code = squeeze(Files.readString(Path.of("src/main", PACKAGE, "SpendingJob.java"))
                 + Files.readString(Path.of("src/test", PACKAGE, "SpendingJobTest.java"))
                 + Files.readString(Path.of("src/test", PACKAGE, "ManualTest.java")));
-        assertThat(Pattern.compile("(?s)```java\n(.*?)```")
-                        .matcher(Files.readString(Path.of("../../docs/jobs.md"))
-                                + Files.readString(Path.of("../../docs/device-time.md"))
-                                + Files.readString(Path.of("../../docs/concepts.md")))
-                        .results())
-                .isNotEmpty()
-                .allSatisfy(example -> assertThat(code).contains(squeeze(example.group(1))));
+        for (String page : PAGES) {
+            assertThat(Pattern.compile("(?s)```java\n(.*?)```")
+                            .matcher(Files.readString(Path.of("../../docs", page + ".md")))
+                            .results())
+                    .isNotEmpty()
+                    .allSatisfy(example -> assertThat(code).contains(squeeze(example.group(1))));
+        }
+    }
+
+    @Test
+    void history() {
+        JobTester tester = testerOf(flow -> {
+            var text = Codecs.strings();
+            var time = BridgeTime.ownTimestamps(Duration.ofSeconds(5), BridgeTime.Late.REJECT);
+            flow.bridge("shop.orders", text, text, time)
+                    .window("hours", Windows.tumbling(Duration.ofHours(1)), Aggregate.count())
+                    .map(hour -> hour.value() + " orders")
+                    .sink("orders-by-hour", text);
+        });
+        tester.send("shop.orders", "ann", "a kettle", 7_000);
+        tester.send("shop.orders", "ann", "tea", 2_000);
+        tester.advance(Duration.ofHours(2));
+        tester.send("shop.orders", "ann", "a cup", 3_000); // This one is late.
+        tester.advance(Duration.ofHours(2));
+        assertThat(texts(tester, "orders-by-hour")).containsExactly("2 orders");
+        assertThat(tester.rejects()).hasSize(1);
+    }
+
+    @Test
+    void noKeys() {
+        
+        var fixes = Codecs.json(Fix.class);
+        JobTester tester = testerOf(flow -> flow.keylessBridge("raw.fixes", fixes, BridgeTime.arrival())
+                .keyBy("vehicles", Fix::vehicle, Codecs.strings(), fixes)
+                .sink("keyed", fixes));
+        tester.sendBytes("raw.fixes", null, "{\"vehicle\":\"van\",\"atMs\":0}".getBytes(UTF_8));
+        tester.advance(Duration.ofSeconds(1));
+        assertThat(tester.output("keyed", Codecs.strings(), fixes))
+                .map(Emitted::key)
+                .containsExactly("van");
     }
 
     @Test
@@ -322,10 +358,10 @@ class ManualTest {
                     .sink("sorted", Codecs.strings());
         });
         tester.advance(Duration.ofMinutes(10));
-        tester.send("fixes", "van", new Fix(320_000));
-        tester.send("fixes", "van", new Fix(0));
+        tester.send("fixes", "van", new Fix("van", 320_000));
+        tester.send("fixes", "van", new Fix("van", 0));
         tester.advance(Duration.ofMinutes(10));
-        tester.send("fixes", "van", new Fix(50_000));
+        tester.send("fixes", "van", new Fix("van", 50_000));
         tester.advance(Duration.ofMinutes(10));
         assertThat(tester.records("trips", Codecs.strings(), Codecs.strings()))
                 .map(row -> row.key() + " " + row.value())
