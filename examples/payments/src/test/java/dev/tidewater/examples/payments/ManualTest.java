@@ -121,7 +121,7 @@ class ManualTest {
 
     @Test
     void noKeys() {
-        
+
         var fixes = Codecs.json(Fix.class);
         JobTester tester = testerOf(flow -> flow.keylessBridge("raw.fixes", fixes, BridgeTime.arrival())
                 .keyBy("vehicles", Fix::vehicle, Codecs.strings(), fixes)
