@@ -8,6 +8,7 @@ configure() {
     cat >"$DIR/fleet.conf" <<CONF
 job = fleet
 param.window = ${WINDOW:-10s}
+param.partitioning = java
 lanes = $LANES
 bins = $BINS
 durability = ${DURABILITY:-replicated}

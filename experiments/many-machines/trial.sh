@@ -3,10 +3,10 @@
 
 # Seconds into the run at which each phase begins. With END=120 the run has no faults, and with END=60 no drain.
 STEADY=30 MOVE=60 RETURN=${RETURN:-120}
-KILL=$((RETURN + 25)) LOSS=$((RETURN + 50)) END=${END:-$((RETURN + 80))}
+KILL=$((RETURN + 25)) SLOW=$((RETURN + 50)) LOSS=$((RETURN + 80)) END=${END:-$((RETURN + 110))}
 # The floor comes before the run. Its first 20 seconds do not count.
 FLOOR=-40
-paused=$((workers * 3 / 10 + 1)) killed=$((workers * 6 / 10 + 1))
+paused=$((workers * 3 / 10 + 1)) killed=$((workers * 6 / 10 + 1)) slowed=$((workers * 8 / 10 + 1))
 
 at() { sleep "$(awk -v due=$((zero + $1)) -v now="$EPOCHREALTIME" 'BEGIN {print (due > now ? due - now : 0)}')"; }
 note() { echo "$(($(date +%s) - zero)) $*"; }
@@ -56,7 +56,7 @@ floor() {
 observe() {
     local second pid
     echo "$zero" >"$RESULTS/zero"
-    echo "FLOOR=$FLOOR STEADY=$STEADY MOVE=$MOVE RETURN=$RETURN KILL=$KILL LOSS=$LOSS" >"$RESULTS/phases"
+    echo "FLOOR=$FLOOR STEADY=$STEADY MOVE=$MOVE RETURN=$RETURN KILL=$KILL SLOW=$SLOW LOSS=$LOSS" >"$RESULTS/phases"
     "$here/sample" $((zero + FLOOR)) $((zero + END)) >"$RESULTS/machine.jsonl" &
     if pid=$(cat "$DIR"/broker-*.pid 2>/dev/null); then
         timeout $((zero + END + 2 - $(date +%s))) "$JAVA_HOME/bin/java" -XX:+UseSerialGC -XX:TieredStopAtLevel=1 \
@@ -94,7 +94,16 @@ direct() {
 # One in twenty is lost. Two of those share a lane, and so some bins' only copies, as is likely among hundreds.
 is_lost() { [ "$1" = 6 ] || { [ $(($1 % 20)) = 5 ] && [ $(($1 + 20)) -lt $((workers > 25 ? workers : 26)) ]; }; }
 
-# One worker is paused for 10 s during the second move, one is killed, and then many.
+# slow PID   lets a process run for a tenth of the next 20 s.
+slow() {
+    local until=$((SECONDS + 20))
+    while ((SECONDS < until)); do
+        kill -STOP "$1" && sleep 0.09
+        kill -CONT "$1" && sleep 0.01
+    done
+}
+
+# One worker is paused for 10 s during the second move, one is killed, one is slowed, and then many are killed.
 suffer() {
     local pid
     [ "$END" -gt $RETURN ] || return 0
@@ -104,6 +113,8 @@ suffer() {
         at $((RETURN + 11)) && kill -CONT "$pid"
     elif [ "$1" = $killed ]; then
         at $KILL && kill -KILL "$pid"
+    elif [ "$1" = $slowed ]; then
+        at $SLOW && slow "$pid"
     elif is_lost "$1"; then
         at $LOSS && kill -KILL "$pid"
     fi
@@ -113,7 +124,7 @@ run() {
     local index
     for index in $(own_workers); do suffer "$index" & done
     if directs; then at 0 && direct | tee "$RESULTS/moves.txt"; fi
-    at 0 && load --duration "${END}s" --watch "$(worker $paused),$(worker $killed)" --log "$RESULTS/run.hlog"
+    at 0 && load --duration "${END}s" --watch "$(worker $paused),$(worker $killed),$(worker $slowed)" --log "$RESULTS/run.hlog"
 }
 
 # The workers make way, and each of their first machines, or of CHECKERS, checks one lane.
