@@ -53,6 +53,11 @@ public final class SourceLane {
     /// The one whose partition has its records.
     private Lane read;
 
+    /// The one before that, and how far the lane got in it if it waited for no other.
+    private @Nullable Lane formerlyRead;
+
+    private long unwaitedMs = Long.MIN_VALUE;
+
     private boolean awaitsStrays;
     private long lateMs;
     private long lastOffset = -1;
@@ -140,12 +145,17 @@ public final class SourceLane {
         if (key != null && isKeyed && clock.waits() && ownMs > timeMs && !StageRun.isTooLarge(key, input.value())) {
             Input.Origin place = requireNonNullElse(input.origin(), new Input.Origin(read, input.offset()));
             waiting.add(new Waiting(ownMs, Causes.ofEvent(place.lane(), place.offset()), input));
-        } else if (signal instanceof Signal.Dated && clock.rejectsStraysAt(timeMs)) {
+        } else if (signal instanceof Signal.Dated && isUnawaited(input, ownMs)) {
             run.reject(timeMs, key, input.value(), MISPLACED);
         } else {
             lateMs = signal instanceof Signal.Dated ? Math.max(0, timeMs - ownMs) : 0;
             run.apply(timeMs, Causes.ofEvent(read, input.offset()), key, input.value(), input.envelope());
         }
+    }
+
+    private boolean isUnawaited(Input copy, long ownMs) {
+        return clock.rejectsStraysAt(timeMs())
+                || (ownMs <= unwaitedMs && !requireNonNull(copy.origin()).lane().equals(formerlyRead));
     }
 
     /// Within a millisecond, copies that have waited go by their originals' partitions and offsets, and the others
@@ -242,6 +252,8 @@ public final class SourceLane {
     ///
     /// @param partitioning holds from now on in place of what the job declares, unless it is null
     public void goOnIn(int partition, @Nullable Partitioning partitioning) {
+        formerlyRead = read;
+        unwaitedMs = clock.rejectsStraysAt(timeMs()) ? timeMs() : Long.MIN_VALUE;
         read = new Lane(lane.stage(), partition);
         lastOffset = -1;
         if (partitioning != null && awaitsStrays) {

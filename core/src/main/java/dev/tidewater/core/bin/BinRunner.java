@@ -470,11 +470,9 @@ public final class BinRunner {
         return origin != null && origin.timing() != null ? arrivalCause : eventCause;
     }
 
-    /// Why an event is rejected without being run, or null. A declared source has copies only if its lanes heard of an
-    /// upgrade at different times. This lane has not waited for such a copy, which therefore cannot count at its
-    /// own time.
+    /// Why an event is rejected without being run, or null.
     private @Nullable String refusalOf(LogRecord record, @Nullable Origin origin, long timeMs) {
-        if (origin != null && origin.timeMs() != 0 && strays.areRejectedAt(record.offset(), timeMs)) {
+        if (origin != null && origin.timeMs() != 0 && strays.isUnawaited(origin, record.offset(), timeMs)) {
             step.blame(RejectReason.MISPLACED);
             return strays.reject(origin.lane(), Rewinds.plainOffset(origin.offset()), lane, timeMs);
         }

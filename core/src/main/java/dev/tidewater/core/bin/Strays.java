@@ -8,6 +8,7 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.resize.Resizing;
 import dev.tidewater.core.resize.Splice;
+import dev.tidewater.core.wire.Origin;
 import org.jspecify.annotations.Nullable;
 
 /// What a lane's versions say about misplaced records, and when it last met one.
@@ -58,6 +59,18 @@ public final class Strays {
         return resizing.formerLanes() == 1
                 ? partitioning == Partitioning.JAVA
                 : programs.hasWithin(partitioning, resizing.formerAnyThrough(), fromMs, toMs);
+    }
+
+    /// Whether the lane has relied on [Partitioning#JAVA] and not waited for a copy, which therefore cannot
+    /// count at its own time. Such a copy is made if lanes hear of an upgrade at different times, or if its
+    /// lane's splice came before this one's. What the lane's former partition forwards was in its right place,
+    /// and is never behind.
+    boolean isUnawaited(Origin copy, long offset, long timeMs) {
+        return areRejectedAt(offset, timeMs)
+                || (resizing != null
+                        && copy.timeMs() <= timeMs
+                        && !copy.lane().equals(splice.laneAt(Splice.SHIFT))
+                        && areRejectedAt(Splice.SHIFT, copy.timeMs()));
     }
 
     /// Whether a step of time leaves the rules under which their copies had no time of their own.
