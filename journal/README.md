@@ -192,4 +192,4 @@ These entries hold methods and findings more than choices.
 | [An event's cost in a whole backlog](whole-backlog.md) | Long turns, cheaper coordinators and earlier promotion, but no batches by bin | About 8% more events per CPU-second, and 1.43 times Flink's. Three times was missed again. |
 | [Slow starts](slow-starts.md) | What looked like a stalled move was `node start` giving up on a slow worker. |
 | [400 writers on one machine](many-writers.md) | Every output was right, but 32 cores were too few to count requests, and healthy writers were evicted. |
-| [48 workers on six brokers](six-brokers.md) | A tenth of the fleet on separate machines, with placed partitions and a beat. |
+| [48 workers on six brokers](six-brokers.md) | A question that needs separate machines. The run has not been made. |
