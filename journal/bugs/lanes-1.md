@@ -9,3 +9,5 @@
 - **Not shown.** That advice follows from the cause, and no later resize with such producers lost a record. But the race is rare: 40 additions of partitions with no job running lost nothing under either setting.
 - **Not built.** A broker could demand that an unknown producer begins at 0, but that would also refuse one that it has forgotten. No call of Kafka's API closes the gap.
 - **Test.** `RenumberedBatchTest` shows the broker's half.
+
+A fix that has not been fully checked is in `experiments/resize-fixes/lanes-1.patch`. It applies to 846b2143.
