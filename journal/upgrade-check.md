@@ -21,3 +21,17 @@ the time of a bridged record that was not promised its own timestamp, which it o
 - **A job that 0.4.0 has run** has that release's added version too, and the model took it for the start of rules 5.
 
 `verify` fails for the misplaced records that releases before 0.4.0 counted late, as that release's changelog says. The check allows those findings and no others.
+
+## The run at 369a91ea
+
+All eight stopped and rolling upgrades passed at the first try, one at a time on four cores. The four scenes with further faults were not run.
+The table gives the outputs that were checked, for the fleet job and then for the job with a bridge.
+
+| From | Stopped | Rolling |
+|---|--:|--:|
+| 0.1.0 | 151,710 and 45,507 | 212,370 and 67,600 |
+| 0.2.0 | 182,621 and 53,842 | 236,778 and 75,420 |
+| 0.3.0 | 173,681 and 50,724 | 223,785 and 70,444 |
+| 0.4.0 | 167,765 and 47,849 | 226,629 and 66,878 |
+
+The bridge of 0.1.0 needs `migrate`, so that job is stopped in the rolling scene too. `verify` passed for the jobs of 0.4.0. For the others it failed, and listed only the old misplaced records described above.
