@@ -37,7 +37,7 @@ What is not in a lane cannot be followed. An input that either layout rejects by
 - A ferry of the first layout was still running during a second resize. Its late copy was taken for a misplaced record and counted twice (one seed in 40). A signed copy that is not at home is now ignored everywhere.
 - A job to which an upgrade had added a sink crashed its workers, and an added stage began with no state. A restore makes a new wiring, so the code that a resize reuses had never met either. The simulator lacked such jobs, and a real run found it.
 - At first a pause waited for any checkpoint under way, and so its notice doubled up to 32 s. On a starved machine a resize then took five minutes. A pause stores nothing, and now waits only for a checkpoint that may be past its time.
-- We took the adding of partitions to be harmless to producers. It is not (KAFKA-15591), so that needs the operator's consent.
+- We took the adding of partitions to be harmless to producers. It is not (KAFKA-15591), so a source now keeps its partitions, and the added lanes lie in [an annex](annexes.md).
 
 ## Runs
 

@@ -31,7 +31,7 @@ class Clients:
         self.repeat(1.3, self.tables, self.producer({}))
 
     def producer(self, config):
-        return Producer(self.config | {"enable.idempotence": True, "max.in.flight": 1} | config)
+        return Producer(self.config | {"enable.idempotence": True} | config)
 
     def repeat(self, rest, step, *arguments):
         def loop():

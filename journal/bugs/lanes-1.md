@@ -5,9 +5,9 @@
   We looked for five of them, and they were in no partition's files. The next run lost none.
 - **Likely cause.** KAFKA-15591. A new leader refuses a producer's first batch because it is not ready, and then takes the second, since it lets an unknown producer begin at any sequence.
   librdkafka concludes that the first was written too. By that report, Java's producer fails it after `delivery.timeout.ms`. Tidewater's own appender sends its first batch alone.
-- **What stands against it.** `resize` and a restore add partitions to a source only with `--add-partitions`, by which the operator says that its producers are stopped or have one request in flight.
+- **The first answer.** `resize` and a restore added partitions to a source only with `--add-partitions`, by which the operator said that its producers were stopped or had one request in flight.
 - **Not shown.** That advice follows from the cause, and no later resize with such producers lost a record. But the race is rare: 40 additions of partitions with no job running lost nothing under either setting.
 - **Not built.** A broker could demand that an unknown producer begins at 0, but that would also refuse one that it has forgotten. No call of Kafka's API closes the gap.
 - **Test.** `RenumberedBatchTest` shows the broker's half.
 
-A fix that has not been fully checked is in `experiments/resize-fixes/lanes-1.patch`. It applies to 846b2143.
+Ended by [annexes](../annexes.md): Tidewater adds no partition to a topic that producers write, and `--add-partitions` is gone. `RenumberedBatchTest` now asserts what the broker does, and `JobRestoreTest` and the simulator that a source keeps its partitions.

@@ -36,12 +36,6 @@ final class ResizeCommand extends ClusterAction {
     @Option(names = "--exchange-bins", paramLabel = "N", description = "Of each later stage, in all.")
     private @Nullable String exchangeBins;
 
-    @Option(
-            names = "--add-partitions",
-            description =
-                    "Says that the sources' producers are stopped, or have one request in flight at most. Otherwise Kafka can lose records when partitions are added.")
-    private boolean mayAddPartitions;
-
     @Option(names = "--wait", description = "Returns once the new layout has the output, and fails if the resize does.")
     private boolean waits;
 
@@ -62,7 +56,7 @@ final class ResizeCommand extends ClusterAction {
                 size("--exchange-lanes", exchangeLanes),
                 size("--exchange-bins", exchangeBins));
         ResizeCalls calls = operator.resizes();
-        ResizeRun first = cancels ? calls.cancel() : hasSize ? calls.begin(sizes, mayAddPartitions) : calls.last();
+        ResizeRun first = cancels ? calls.cancel() : hasSize ? calls.begin(sizes) : calls.last();
         ResizeRun run = waits ? calls.await(first, this::tell) : first;
         show(run, () -> text(run));
     }

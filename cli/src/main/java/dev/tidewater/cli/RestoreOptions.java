@@ -54,9 +54,6 @@ final class RestoreOptions {
             description = "With --from: as for `upgrade`.")
     final List<String> revived = new ArrayList<>();
 
-    @Option(names = "--add-partitions", description = "With --from: as for `resize`.")
-    boolean mayAddPartitions;
-
     @Option(
             names = "--scratch",
             paramLabel = "DIR",
@@ -69,7 +66,6 @@ final class RestoreOptions {
     Optional<RestoreRequest> request(Action command, Shard shard, Path configFolder) {
         if (url == null) {
             if (scratch != null
-                    || mayAddPartitions
                     || !shard.equals(Shard.ALL)
                     || !Stream.of(droppedState, droppedParams, newInput, sameMeaning, revived)
                             .allMatch(List::isEmpty)) {
@@ -85,7 +81,6 @@ final class RestoreOptions {
                 new Consent(sameMeaning, revived),
                 Set.copyOf(droppedState),
                 Set.copyOf(droppedParams),
-                Set.copyOf(newInput),
-                mayAddPartitions));
+                Set.copyOf(newInput)));
     }
 }

@@ -16,14 +16,13 @@ public record ResizeCalls(ApiClient client) {
     private static final Duration POLL = Duration.ofMillis(200);
 
     /// A size of 0 stays as it is.
-    public ResizeRun begin(Sizes sizes, boolean mayAddPartitions) {
+    public ResizeRun begin(Sizes sizes) {
         return client.call(
                 post("/api/resize")
                         .with("lanes", sizes.lanes())
                         .with("bins", sizes.bins())
                         .with("exchangeLanes", sizes.exchangeLanes())
-                        .with("exchangeBins", sizes.exchangeBins())
-                        .with("addPartitions", mayAddPartitions),
+                        .with("exchangeBins", sizes.exchangeBins()),
                 ResizeRun.class);
     }
 

@@ -90,7 +90,7 @@ public final class Restoring {
     private boolean isProducing = true;
     private long items;
 
-    /// How many partitions of the sources the producers know of.
+    /// How many partitions the sources have.
     private int partitions;
 
     public Restoring(long seed, @Nullable PrintStream trace) {
@@ -149,12 +149,10 @@ public final class Restoring {
             Savepoint last = save(stopped, true);
             scheduler.runFor(dice.scale(1, 5_000) * MS);
             stopped.nodes().forEach(Node::kill);
-            world = restore(
-                    last,
-                    graph,
-                    world.layout().spec().lanes() + dice.oneOf(0, 0, 1, 1, 3, 8),
-                    world.layout().spec().incarnation() + 1);
-            partitions = world.layout().spec().lanes();
+            int lanes = partitions + dice.oneOf(0, 0, 1, 1, 3, 8);
+            // The operator may add partitions while the job is stopped.
+            partitions = dice.oneOf(partitions, dice.between(partitions, lanes), lanes);
+            world = restore(last, graph, lanes, world.layout().spec().incarnation() + 1);
         }
         List<Cluster> running = new ArrayList<>();
         Supplier<Optional<String>> difference = answers::difference;
@@ -170,8 +168,19 @@ public final class Restoring {
         isProducing = false;
         answers.endInput();
         await(difference);
+        demandSamePartitions();
         running.forEach(cluster -> cluster.nodes().forEach(Node::kill));
         return items;
+    }
+
+    /// Kafka can lose what a producer first sends to a partition that has just been added.
+    private void demandSamePartitions() {
+        for (Stage stage : world.layout().stages()) {
+            if (world.layout().goesByStamps(stage)
+                    && world.brokers().partitions(stage.topic()).size() != partitions) {
+                throw answers.broken("the job has added partitions to " + stage.topic());
+            }
+        }
     }
 
     private JobSpec drawSpec(int lanes, Map<String, List<Long>> bridged) {
@@ -277,7 +286,7 @@ public final class Restoring {
                         try {
                             var _ = cancels
                                     ? leader.resizes().cancel()
-                                    : leader.resizes().begin(sizes, true);
+                                    : leader.resizes().begin(sizes);
                         } catch (RefusedException _) {
                             // It is asked again.
                         }
@@ -293,7 +302,6 @@ public final class Restoring {
         });
         Cluster job = resizer.result().orElseThrow();
         world = job.world();
-        scheduler.after(dice.scale(1, 8_000) * MS, () -> partitions = Math.max(partitions, sizes.lanes()));
         strike(List.of(both.getLast()));
         return job;
     }
@@ -354,6 +362,7 @@ public final class Restoring {
                                 .startIn(
                                         topic, world.brokers().partitions(topic).size())
                                 .orElseThrow()));
+        JobSpec sized = drawSpec(lanes, bridged);
         Restoration start = new Restoration(
                 "",
                 savepoint.id(),
@@ -364,8 +373,9 @@ public final class Restoring {
                 List.of(),
                 List.of(),
                 List.of(),
-                Restoration.Inheritance.NONE);
-        Layout layout = new Layout(next, drawSpec(lanes, bridged).restoredBy(start));
+                Restoration.Inheritance.NONE.withAnnexes(
+                        new Layout(next, sized).annexesFor(incarnation, lanes, _ -> partitions)));
+        Layout layout = new Layout(next, sized.restoredBy(start));
         World restored = world.restored(layout, savepoint, succession);
         answers.onRestore();
         answers.watchSinks(restored.layout(), restored.brokers());

@@ -91,7 +91,7 @@ class MisplacedAtTakeoverTest {
         scheduler.runFor(10 * SECOND);
         long deadlineNs = scheduler.nowNs() + 100 * SECOND;
         cluster.leaders().getFirst().run(leader -> {
-            var _ = leader.resizes().begin(sizes, true);
+            var _ = leader.resizes().begin(sizes);
         });
         while (resizer.result().isEmpty()) {
             sendToEachPartition(cluster.world());

@@ -59,6 +59,7 @@ public final class SourceLane {
     private long unwaitedMs = Long.MIN_VALUE;
 
     private boolean awaitsStrays;
+    private @Nullable Partitioning imposed;
     private long lateMs;
     private long lastOffset = -1;
     private int version;
@@ -197,7 +198,7 @@ public final class SourceLane {
     /// Tells the clock what the version that begins at a time declares.
     private void declare(long fromMs) {
         if (awaitsStrays && run.rules(ANY_KEY, fromMs) >= Rules.FIFTH) {
-            clock.declare(((Node.Source) run.root(ANY_KEY, fromMs)).partitioning(), fromMs);
+            clock.declare(imposed != null ? imposed : ((Node.Source) run.root(ANY_KEY, fromMs)).partitioning(), fromMs);
         }
     }
 
@@ -256,6 +257,7 @@ public final class SourceLane {
         unwaitedMs = clock.rejectsStraysAt(timeMs()) ? timeMs() : Long.MIN_VALUE;
         read = new Lane(lane.stage(), partition);
         lastOffset = -1;
+        imposed = partitioning;
         if (partitioning != null && awaitsStrays) {
             clock.declare(partitioning, Long.MIN_VALUE);
         }

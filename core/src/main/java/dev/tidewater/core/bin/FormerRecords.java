@@ -54,10 +54,15 @@ public final class FormerRecords {
         return false;
     }
 
+    /// An offset is negative before an added lane's splice. A former job may have had a lane of that number in its
+    /// annex, but never that record.
     private boolean wasRejected(Former former, LogRecord record) {
         int index = former.lane().index();
         int lanes = former.rejectedTo().size();
-        if (index >= lanes || record.offset() >= former.rejectedTo().get(index) || Control.isIn(record)) {
+        if (index >= lanes
+                || record.offset() < 0
+                || record.offset() >= former.rejectedTo().get(index)
+                || Control.isIn(record)) {
             return false;
         }
         return Copies.isUnfit(record, Graph.MAX_RECORD_BYTES)

@@ -47,14 +47,11 @@ final class Programs {
     }
 
     /// Whether a version with this partitioning is in force at some time in a span, which includes its ends.
-    ///
-    /// @param anyThrough see [dev.tidewater.core.resize.Resizing#anyThrough]
-    boolean hasWithin(Partitioning partitioning, int anyThrough, long fromMs, long toMs) {
+    boolean hasWithin(Partitioning partitioning, long fromMs, long toMs) {
         long lastMs = toMs;
         for (Timed version : versions) {
             if (version.fromMs() <= lastMs) {
-                boolean hasIt =
-                        partitioning == (version.number() <= anyThrough ? Partitioning.ANY : version.partitioning());
+                boolean hasIt = partitioning == version.partitioning();
                 if (hasIt || version.fromMs() <= fromMs) {
                     return hasIt;
                 }

@@ -49,16 +49,15 @@ public final class Strays {
     }
 
     /// A record before the splice is judged as the former layout judged it. With one lane, that waited for nobody.
+    /// A source with more lanes than partitions takes any partitioner, whatever it declares.
     private boolean has(Partitioning partitioning, long offset, long fromMs, long toMs) {
-        if (resizing == null || !arePossible) {
-            return programs.hasWithin(partitioning, 0, fromMs, toMs);
+        int lanes = resizing != null && splice.isBefore(offset) ? resizing.formerLanes() : stage.lanes();
+        if (lanes > stage.partitions()) {
+            return partitioning == Partitioning.ANY;
         }
-        if (!splice.isBefore(offset)) {
-            return programs.hasWithin(partitioning, resizing.anyThrough(), fromMs, toMs);
-        }
-        return resizing.formerLanes() == 1
+        return (arePossible && lanes == 1)
                 ? partitioning == Partitioning.JAVA
-                : programs.hasWithin(partitioning, resizing.formerAnyThrough(), fromMs, toMs);
+                : programs.hasWithin(partitioning, fromMs, toMs);
     }
 
     /// Whether the lane has relied on [Partitioning#JAVA] and not waited for a copy, which therefore cannot

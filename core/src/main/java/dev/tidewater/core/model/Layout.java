@@ -17,7 +17,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +86,8 @@ public final class Layout {
                 sinkPartitions,
                 channels.getLast(),
                 channels.subList(0, channels.size() - 1),
-                wired.since() > 0 && (resizing == null || !resizing.places().containsKey(index)));
+                wired.since() > 0 && (resizing == null || !resizing.places().containsKey(index)),
+                spec.inheritance().annexes().get(topic));
     }
 
     /// A stage's channels as of a revision. New sinks follow the old ones, and new exchanges follow all else.
@@ -178,6 +181,20 @@ public final class Layout {
                 : null;
     }
 
+    /// By source, the annexes that an incarnation with so many lanes needs. It keeps those that this layout has.
+    ///
+    /// @param partitions tells how many a source has
+    public Map<String, Annex> annexesFor(int incarnation, int lanes, ToIntFunction<Stage> partitions) {
+        Map<String, Annex> annexes = new TreeMap<>(spec.inheritance().annexes());
+        for (Stage source : stages) {
+            if (goesByStamps(source) && partitions.applyAsInt(source) < lanes) {
+                String topic = Annex.topicFor(graph.name(), source.topic(), incarnation);
+                annexes.putIfAbsent(source.topic(), new Annex(topic, partitions.applyAsInt(source)));
+            }
+        }
+        return annexes;
+    }
+
     /// The topics that the job reads and that are not its own: bridged ones, and those of shared tables.
     public Set<String> existingTopics() {
         Set<String> names = new HashSet<>(spec.startOffsets().keySet());
@@ -260,7 +277,10 @@ public final class Layout {
         for (Stage stage : stages) {
             if (stage.kind() != Stage.Kind.BRIDGE) {
                 Topic.Use use = stage.kind() == Stage.Kind.SOURCE ? Topic.Use.SOURCE : Topic.Use.EXCHANGE;
-                add.accept(new Topic(stage.topic(), stage.lanes(), use));
+                add.accept(new Topic(stage.topic(), stage.partitions(), use));
+            }
+            if (stage.annex() != null) {
+                add.accept(new Topic(stage.annex().topic(), stage.lanes(), Topic.Use.SOURCE));
             }
             stage.sinks(0)
                     .forEach(sink -> add.accept(new Topic(

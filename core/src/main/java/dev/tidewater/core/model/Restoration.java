@@ -41,18 +41,24 @@ public record Restoration(
     /// @param offsets where it begins in each partition of the sources and sinks that it has taken over
     /// @param formers the jobs that have had those sources
     /// @param copied what they have taken of the bridged topics, beyond [JobSpec#startOffsets]
+    /// @param annexes by source, for those that have fewer partitions than lanes
     /// @param firstSizes earlier ones, by which the sinks, the ferries and the signatures still go, or null
     /// @param resizing null unless the job is its own successor
     public record Inheritance(
             Map<String, List<Long>> offsets,
             List<Former> formers,
             List<Copied> copied,
+            Map<String, Annex> annexes,
             @Nullable Sizes firstSizes,
             @Nullable Resizing resizing) {
-        public static final Inheritance NONE = new Inheritance(Map.of(), List.of(), List.of(), null, null);
+        public static final Inheritance NONE = new Inheritance(Map.of(), List.of(), List.of(), Map.of(), null, null);
 
         public Inheritance with(@Nullable Sizes first, @Nullable Resizing resized) {
-            return new Inheritance(offsets, formers, copied, first, resized);
+            return new Inheritance(offsets, formers, copied, annexes, first, resized);
+        }
+
+        public Inheritance withAnnexes(Map<String, Annex> needed) {
+            return new Inheritance(offsets, formers, copied, needed, firstSizes, resizing);
         }
     }
 

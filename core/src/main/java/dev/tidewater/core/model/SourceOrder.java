@@ -34,7 +34,7 @@ public record SourceOrder(Mode mode, long stampMs, int events) {
 
     /// Before a lane's first record.
     public static SourceOrder first(Layout layout, Stage stage) {
-        if (layout.partitioningOf(stage) == Partitioning.ANY) {
+        if (layout.partitioningOf(stage) == Partitioning.ANY || stage.annex() != null) {
             return new SourceOrder(Mode.WAITING, 0, 0);
         }
         return layout.spec().trialEvents() > 0 && layout.mayHaveStrays(stage)

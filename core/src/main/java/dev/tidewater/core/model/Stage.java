@@ -2,6 +2,7 @@ package dev.tidewater.core.model;
 
 import dev.tidewater.core.log.Partition;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// The operators between one keying and the next, with the lanes that feed them.
 ///
@@ -10,6 +11,7 @@ import java.util.List;
 /// @param channels the rejects first, then the other sinks, then the rest
 /// @param formerChannels what those were before each upgrade that added some, oldest first
 /// @param isAdded whether an upgrade has added the stage, and no resize has given it a first state since
+/// @param annex null unless it is a source with more lanes than partitions
 public record Stage(
         int index,
         Kind kind,
@@ -20,7 +22,8 @@ public record Stage(
         int sinkPartitions,
         List<Channel> channels,
         List<List<Channel>> formerChannels,
-        boolean isAdded) {
+        boolean isAdded,
+        @Nullable Annex annex) {
     /// The index of the rejects among the channels.
     public static final int REJECTS = 0;
     /// The bin of each lane that, besides its keys, handles keyless records and forwards.
@@ -37,7 +40,17 @@ public record Stage(
     }
 
     public Partition partition(int lane) {
-        return new Partition(topic, lane);
+        return new Partition(annex != null && lane >= annex.firstLane() ? annex.topic() : topic, lane);
+    }
+
+    /// Whether a partition is one of its lanes, or of the topic that it bridges.
+    public boolean reads(Partition partition) {
+        return partition.equals(partition(partition.index()));
+    }
+
+    /// How many of its lanes are in its [#topic]. The others are in its [Annex].
+    public int partitions() {
+        return annex == null ? lanes : annex.firstLane();
     }
 
     /// The partitions that a lane's bins write exactly once, in the order of the channels.

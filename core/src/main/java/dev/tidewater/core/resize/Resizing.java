@@ -12,17 +12,12 @@ import org.jspecify.annotations.Nullable;
 /// @param firstIncarnation the one before any resize. The bridged sources and the table log keep its names.
 /// @param formerLanes how many lanes each source had before the last resize
 /// @param upgrades the job's versions until then
-/// @param anyThrough the versions up to this number take any partitioner, whatever they declare, since producers have
-///     known fewer partitions. It is 0 if the lanes have never grown.
-/// @param formerAnyThrough the same before the last resize
 /// @param places by stage, where the savepoint's time fell in each former lane
 /// @param takeover null while the job only follows
 public record Resizing(
         int firstIncarnation,
         int formerLanes,
         List<JobVersion> upgrades,
-        int anyThrough,
-        int formerAnyThrough,
         Map<Integer, List<LanePlace>> places,
         @Nullable Takeover takeover) {
 
@@ -33,6 +28,6 @@ public record Resizing(
     }
 
     public Resizing with(Takeover agreed) {
-        return new Resizing(firstIncarnation, formerLanes, upgrades, anyThrough, formerAnyThrough, places, agreed);
+        return new Resizing(firstIncarnation, formerLanes, upgrades, places, agreed);
     }
 }

@@ -6,11 +6,6 @@ import java.util.Optional;
 
 /// How many lanes and bins a job has. See [JobSpec].
 public record Sizes(int lanes, int bins, int exchangeLanes, int exchangeBins) {
-    /// Why the operator has to agree before a source gets partitions. See `journal/bugs/lanes-1.md`.
-    public static final String ADDS_PARTITIONS =
-            "more lanes need more partitions, and Kafka can lose the first records that a producer sends to a new one (KAFKA-15591);"
-                    + " stop the producers, or set their max.in.flight.requests.per.connection to 1, and then add --add-partitions";
-
     public static Sizes of(JobSpec spec) {
         return new Sizes(spec.lanes(), spec.bins(), spec.exchangeLanes(), spec.exchangeBins());
     }

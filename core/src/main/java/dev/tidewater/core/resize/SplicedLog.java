@@ -22,10 +22,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// The log as a resized job sees it. An added lane begins in a former partition; see [Splice]. Until the takeover, the
-/// added partitions seem empty, since they do not exist, and nothing reaches a source.
+/// added partitions seem empty, since they may not exist, and nothing reaches a source.
 public final class SplicedLog implements Log {
     /// What it drops does not count as appended.
     private final class Muted implements Appender {
@@ -90,8 +91,8 @@ public final class SplicedLog implements Log {
     private final Resizing resizing;
     private final Supplier<@Nullable Takeover> learnt;
 
-    /// Their stages, by topic.
-    private final Map<String, Integer> sources = new HashMap<>();
+    /// Their stages, by lane.
+    private final Map<Partition, Stage> sources = new HashMap<>();
 
     private final Map<Partition, Muted> muted = new HashMap<>();
 
@@ -101,7 +102,8 @@ public final class SplicedLog implements Log {
         this.learnt = learnt;
         layout.stages().stream()
                 .filter(stage -> stage.kind() == Stage.Kind.SOURCE)
-                .forEach(stage -> sources.put(stage.topic(), stage.index()));
+                .forEach(stage ->
+                        IntStream.range(0, stage.lanes()).forEach(lane -> sources.put(stage.partition(lane), stage)));
     }
 
     /// That is `log` itself for a job that was never resized.
@@ -126,8 +128,9 @@ public final class SplicedLog implements Log {
         if (offset >= 0) {
             return log.read(partition, offset, isolation, seen);
         }
-        LaneId lane = new LaneId(requireNonNull(sources.get(partition.topic())), partition.index());
-        Partition former = new Partition(partition.topic(), partition.index() % resizing.formerLanes());
+        Stage source = requireNonNull(sources.get(partition));
+        LaneId lane = new LaneId(source.index(), partition.index());
+        Partition former = source.partition(partition.index() % resizing.formerLanes());
         return new SplicedReader(
                 log.read(former, Splice.inPartition(offset), isolation),
                 () -> {
@@ -139,15 +142,14 @@ public final class SplicedLog implements Log {
 
     @Override
     public Appender appender(Partition partition) {
-        return sources.containsKey(partition.topic()) && takeover() == null
+        return sources.containsKey(partition) && takeover() == null
                 ? muted.computeIfAbsent(partition, Muted::new)
                 : log.appender(partition);
     }
 
     private CompletableFuture<Long> endOf(Partition partition, Function<Partition, CompletableFuture<Long>> ask) {
-        boolean isMissing = takeover() == null
-                && sources.containsKey(partition.topic())
-                && partition.index() >= resizing.formerLanes();
+        boolean isMissing =
+                takeover() == null && sources.containsKey(partition) && partition.index() >= resizing.formerLanes();
         return isMissing ? CompletableFuture.completedFuture(0L) : ask.apply(partition);
     }
 

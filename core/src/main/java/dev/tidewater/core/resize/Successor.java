@@ -2,6 +2,7 @@ package dev.tidewater.core.resize;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.model.Annex;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Layout;
@@ -35,6 +36,8 @@ public final class Successor {
         former.topics().stream()
                 .filter(topic -> topic.use() == Topic.Use.SINK)
                 .forEach(sink -> offsets.put(sink.name(), ends.apply(sink.name())));
+        Map<String, Annex> annexes =
+                former.annexesFor(run.incarnation(), run.sizes().lanes(), Stage::partitions);
         Map<Integer, List<LanePlace>> places = new TreeMap<>();
         for (SavedStage stage : saved.stages()) {
             places.put(stage.number(), stage.lanes());
@@ -42,14 +45,12 @@ public final class Successor {
                 offsets.put(stage.topic(), startsIn(stage.lanes(), run.sizes().lanes()));
             }
         }
+        annexes.forEach((source, annex) -> offsets.put(annex.topic(), requireNonNull(offsets.get(source))));
         Resizing earlier = spec.resizing();
-        int anyThrough = earlier == null ? 0 : earlier.anyThrough();
         Resizing resizing = new Resizing(
                 earlier == null ? spec.incarnation() : earlier.firstIncarnation(),
                 spec.lanes(),
                 saved.upgrades(),
-                run.sizes().lanes() > spec.lanes() ? saved.version() : anyThrough,
-                anyThrough,
                 places,
                 null);
         Restoration restored = spec.restoration();
@@ -69,6 +70,7 @@ public final class Successor {
                                 offsets,
                                 spec.inheritance().formers(),
                                 spec.inheritance().copied(),
+                                annexes,
                                 spec.firstSizes(),
                                 resizing)));
     }

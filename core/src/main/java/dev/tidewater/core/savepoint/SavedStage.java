@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.core.model.Annex;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param name the topic that a source reads or bridges, or the name of an exchange
 /// @param topic the one whose partitions were its lanes
+/// @param annex null unless that topic had too few
 /// @param channels the topics that [BinCounts] count for
 /// @param bridgedFrom null unless it is bridged. For each partition of the bridged topic, the savepoint covers every
 ///     record before this offset. It covers a later one if [BinCounts#copied] of any bin in its key's lane reaches it.
@@ -23,6 +25,7 @@ public record SavedStage(
         String name,
         Stage.Kind kind,
         String topic,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Annex annex,
         int binsPerLane,
         List<String> channels,
         List<LanePlace> lanes,
@@ -46,6 +49,7 @@ public record SavedStage(
                 nameOf(layout, stage),
                 stage.kind(),
                 stage.topic(),
+                stage.annex(),
                 stage.binsPerLane(),
                 channels,
                 lanes,
@@ -58,8 +62,13 @@ public record SavedStage(
         return shares.getFirst().stage();
     }
 
+    /// See [Stage#partitions].
+    public int partitions() {
+        return annex == null ? lanes.size() : annex.firstLane();
+    }
+
     public SavedStage with(List<Share> others) {
-        return new SavedStage(name, kind, topic, binsPerLane, channels, lanes, bridgedFrom, others);
+        return new SavedStage(name, kind, topic, annex, binsPerLane, channels, lanes, bridgedFrom, others);
     }
 
     /// Whether one of its shares may have keys that a layout with so many lanes puts in this lane.

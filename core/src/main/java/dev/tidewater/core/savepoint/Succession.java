@@ -47,9 +47,7 @@ public record Succession(
                     if (bridged != null) {
                         return bridged.getOrDefault(index, 0L);
                     }
-                    return index < stage.lanes().size()
-                            ? stage.lanes().get(index).resumeOffset()
-                            : 0L;
+                    return index < stage.partitions() ? stage.lanes().get(index).resumeOffset() : 0L;
                 })
                 .toList();
     }
@@ -70,18 +68,22 @@ public record Succession(
                 saved.stageFor(layout, layout.stage(layout.stageOf(stage.root())))
                         .ifPresent(home -> copied.addAll(copiedBy(home)));
             } else if (reader != null) {
-                offsets.put(stage.topic(), offsetsOf(reader, stage.lanes()));
+                offsets.put(stage.topic(), offsetsOf(reader, stage.partitions()));
                 formers.addAll(formersIn(reader, shared.contains(layout.graph().rejectsTopic())));
             }
         }
-        return new Restoration.Inheritance(
-                offsets, formers, copied, layout.spec().inheritance().firstSizes(), null);
+        Restoration.Inheritance own = layout.spec().inheritance();
+        return new Restoration.Inheritance(offsets, formers, copied, own.annexes(), own.firstSizes(), null);
     }
 
     /// The jobs before the former one may have added copies late, too.
     private List<Restoration.Former> formersIn(SavedStage source, boolean sharesRejects) {
         List<Long> rejectedTo = sharesRejects
-                ? source.lanes().stream().map(LanePlace::readOffset).toList()
+                ? IntStream.range(0, source.lanes().size())
+                        .mapToObj(lane -> lane < source.partitions()
+                                ? source.lanes().get(lane).readOffset()
+                                : 0L)
+                        .toList()
                 : List.of();
         return Stream.concat(
                         earlier.formers().stream().filter(each -> each.topic().equals(source.name())),

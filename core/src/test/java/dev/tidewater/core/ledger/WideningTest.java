@@ -48,7 +48,8 @@ class WideningTest {
             1,
             List.of(REJECTS, OUT, NEW_SINK, EXCHANGE, FORWARDS, new Channel.Exchange(2)),
             List.of(List.of(REJECTS, OUT, EXCHANGE, FORWARDS), List.of(REJECTS, OUT, NEW_SINK, EXCHANGE, FORWARDS)),
-            false));
+            false,
+            null));
 
     @Test
     void aCutKeepsEachCountWithItsChannel() {

@@ -89,7 +89,7 @@ final class Coordination implements AutoCloseable {
             JobResize.addPartitions(cluster.layout(), topics);
             return true;
         } catch (KafkaException e) {
-            LOG.warn("Output waits until the sources have a partition for each lane: {}", Causes.of(e));
+            LOG.warn("Output waits until the job's topics have a partition for each lane: {}", Causes.of(e));
             return false;
         }
     }

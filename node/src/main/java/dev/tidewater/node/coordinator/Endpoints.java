@@ -111,7 +111,7 @@ final class Endpoints {
                 post("/api/retry", this::retry, "ids", "limitMs"),
                 post("/api/time/set-back", _ -> setTimeBack()),
                 get("/api/resize", _ -> loop.view(leader -> leader.resizes().view())),
-                post("/api/resize", this::resize, "lanes", "bins", "exchangeLanes", "exchangeBins", "addPartitions"),
+                post("/api/resize", this::resize, "lanes", "bins", "exchangeLanes", "exchangeBins"),
                 post(
                         "/api/resize/cancel",
                         _ -> loop.command(leader -> leader.resizes().cancel())),
@@ -125,8 +125,7 @@ final class Endpoints {
                 name -> request.find(name, Values.between(0, BinSet.MAX_BINS)).orElse(0);
         Sizes sizes = new Sizes(
                 size.apply("lanes"), size.apply("bins"), size.apply("exchangeLanes"), size.apply("exchangeBins"));
-        boolean mayAdd = flag(request, "addPartitions");
-        return loop.command(leader -> leader.resizes().begin(sizes, mayAdd));
+        return loop.command(leader -> leader.resizes().begin(sizes));
     }
 
     private Reply readiness() {

@@ -7,6 +7,7 @@ import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.PartitionKeys;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
+import dev.tidewater.core.model.Annex;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
 import dev.tidewater.core.model.Stage;
@@ -92,6 +93,16 @@ final class Handover {
                 own.exchangeBins());
     }
 
+    /// A source that the job takes over keeps the partitions that it has.
+    Map<String, Annex> annexesFor(Layout layout, int incarnation) {
+        return layout.annexesFor(
+                incarnation,
+                layout.spec().lanes(),
+                source -> succession.readerOf(source.topic()).isPresent()
+                        ? kafka.identify(source.topic()).partitions()
+                        : source.lanes());
+    }
+
     Restoration.Inheritance inheritanceOf(Layout layout) {
         return succession.inheritanceOf(layout, kafka::endOffsets);
     }
@@ -131,7 +142,7 @@ final class Handover {
         }
         for (Topic topic : takenBy(layout)) {
             if (topic.use() != Topic.Use.SINK) {
-                checkSource(layout, topic, request.mayAddPartitions());
+                checkSource(layout, topic);
             } else if (replaced == null) {
                 throw new UserError(
                         ("The sink %s has output of the job '%s', which could then come twice. Name a new sink. To go on in that one,"
@@ -177,7 +188,11 @@ final class Handover {
         if (former == null || !succession.shared().contains(topic)) {
             return;
         }
-        try (BlockingLog log = new BlockingLog(former.job().bind(connection, former.layout()))) {
+        // The operator may have added partitions since.
+        KafkaConfig bound = former.job()
+                .bind(connection, former.layout())
+                .withGrowing(former.job().topics().keySet());
+        try (BlockingLog log = new BlockingLog(bound)) {
             for (Sighting seen : landmarks) {
                 if (seen.partition().topic().equals(topic) && log.isLost(seen)) {
                     throw new UserError(
@@ -223,7 +238,7 @@ final class Handover {
         }
     }
 
-    private void checkSource(Layout layout, Topic topic, boolean mayAddPartitions) {
+    private void checkSource(Layout layout, Topic topic) {
         String name = topic.name();
         SavedStage reader = succession.readerOf(name).orElseThrow();
         if (reader.bridgedFrom() != null) {
@@ -237,18 +252,15 @@ final class Handover {
                     "The source %s has %d partitions, and Kafka cannot take any away. Give it that many lanes or more, or read it with flow.bridge."
                             .formatted(name, partitions));
         }
-        if (topic.partitions() != reader.lanes().size()
+        if (partitions != reader.partitions()
                 && layout.stages().stream()
-                        .anyMatch(stage ->
-                                stage.topic().equals(name) && layout.partitioningOf(stage) == Partitioning.JAVA)) {
+                        .anyMatch(stage -> stage.topic().equals(name)
+                                && stage.annex() == null
+                                && layout.partitioningOf(stage) == Partitioning.JAVA)) {
             throw new UserError(
                     ("Producers have placed the records of %s by %d partitions, so with %d lanes Java's partitioner would reject them."
                                     + " Restore with Partitioning.ANY, and upgrade back once all producers use the new partitions.")
-                            .formatted(name, reader.lanes().size(), topic.partitions()));
-        }
-        if (topic.partitions() > partitions && !mayAddPartitions) {
-            throw new UserError(
-                    "The source %s has %d partitions: %s.".formatted(name, partitions, Sizes.ADDS_PARTITIONS));
+                            .formatted(name, reader.partitions(), topic.partitions()));
         }
     }
 

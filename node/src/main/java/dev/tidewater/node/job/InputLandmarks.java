@@ -38,7 +38,10 @@ public final class InputLandmarks {
             return List.of();
         }
         return stage.bridgedFrom() == null
-                ? stage.lanes().stream().map(LanePlace::resumeOffset).toList()
+                ? stage.lanes().stream()
+                        .limit(stage.partitions())
+                        .map(LanePlace::resumeOffset)
+                        .toList()
                 : topics.endOffsets(stage.name());
     }
 }

@@ -42,7 +42,7 @@ public final class JobDeletion {
     /// The topics that are to go, ending with the record's. One that somebody has made anew is no longer the job's.
     public List<String> topics() {
         Stream<String> recorded = layout.topics().stream()
-                .filter(topic -> !isUsers(topic) || usersToo.contains(topic.use()))
+                .filter(topic -> !TopicClaims.isUsers(layout, topic) || usersToo.contains(topic.use()))
                 .map(Topic::name)
                 .filter(kafka::exists)
                 .filter(name -> Optional.ofNullable(job.topics().get(name))
@@ -58,10 +58,6 @@ public final class JobDeletion {
                         Stream.of(FenceSelfTest.topic(job.name()), job.name() + ".job")
                                 .filter(kafka::exists))
                 .toList();
-    }
-
-    private boolean isUsers(Topic topic) {
-        return topic.use() == Topic.Use.SINK || TopicClaims.isForProducers(layout, topic.name());
     }
 
     public void run() {

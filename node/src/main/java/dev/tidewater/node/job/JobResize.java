@@ -1,5 +1,6 @@
 package dev.tidewater.node.job;
 
+import dev.tidewater.core.model.Annex;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
@@ -30,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /// The steps of a resize that need the store or the job's record. Each blocks, and may be repeated by any leader.
 ///
@@ -67,7 +69,9 @@ public record JobResize(Cluster cluster, Topics topics) {
                 .filter(topic -> !all.containsKey(topic.name()))
                 .toList();
         TopicSetup setup = new TopicSetup(topics);
-        setup.checkGrowth(sourcesOf(next));
+        setup.checkGrowth(sourcesOf(next).stream()
+                .filter(source -> !added.contains(source))
+                .toList());
         TopicClaims.checkAdded(topics, next, added);
         setup.create(added, cluster.job().durability());
         all.keySet()
@@ -79,21 +83,26 @@ public record JobResize(Cluster cluster, Topics topics) {
         return all;
     }
 
+    /// The topics of the sources' lanes that only the job writes to: annexes, and the copies of bridged topics.
     private static List<Topic> sourcesOf(Layout layout) {
         return layout.topics().stream()
-                .filter(topic -> topic.use() == Topic.Use.SOURCE)
+                .filter(topic -> topic.use() == Topic.Use.SOURCE && !TopicClaims.isUsers(layout, topic))
                 .toList();
     }
 
     /// Those that no other incarnation uses.
     static List<String> ownTopicsOf(Layout layout, int incarnation) {
         int ending = layout.spec().ownTopic("").length();
-        return layout.topics().stream()
+        Stream<String> annexes = layout.stages().stream()
+                .filter(layout::goesByStamps)
+                .map(source -> Annex.topicFor(layout.graph().name(), source.topic(), incarnation))
+                .filter(annex -> layout.topics().stream().map(Topic::name).noneMatch(annex::equals));
+        Stream<String> others = layout.topics().stream()
                 .filter(topic -> Set.of(Topic.Use.LEDGER, Topic.Use.PULSE, Topic.Use.EXCHANGE)
                         .contains(topic.use()))
                 .map(topic ->
-                        JobSpec.numbered(topic.name().substring(0, topic.name().length() - ending), incarnation))
-                .toList();
+                        JobSpec.numbered(topic.name().substring(0, topic.name().length() - ending), incarnation));
+        return Stream.concat(annexes, others).toList();
     }
 
     static int incarnationAfter(JobRecord job) {
@@ -125,7 +134,8 @@ public record JobResize(Cluster cluster, Topics topics) {
                 new JobRecord.Incarnation(Successor.takingOver(successor.spec(), takeover), successor.topics()), null));
     }
 
-    /// Gives the sources a partition for each lane. Producers use them at once, so it has to follow [#takeOver].
+    /// Gives the job's own topics a partition for each lane. That would stop the former layout, so it follows
+    /// [#takeOver].
     public static void addPartitions(Layout layout, Topics topics) {
         if (layout.spec().resizing() != null) {
             new TopicSetup(topics).grow(sourcesOf(layout));

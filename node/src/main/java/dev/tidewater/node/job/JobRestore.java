@@ -8,7 +8,7 @@ import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
-import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.TopicIdentity;
@@ -163,17 +163,21 @@ public final class JobRestore implements AutoCloseable {
         Handover handover = new Handover(topics, config.kafka(), savepoint, former, replaced);
         List<String> reloaded = former == null ? List.of() : former.tablesToReload(graph, request.droppedState());
         JobSpec sized = JobCreation.spec(config, handover.bridgeStarts(graph, reloaded));
+        Layout plain = new Layout(graph, sized);
+        int incarnation = replaced == null ? 1 : replaced.spec().incarnation() + 1;
         Restoration start = new Restoration(
                 request.url(),
                 savepoint.id(),
                 saved.timeMs(),
                 Restoration.FirstState.NONE,
-                replaced == null ? 1 : replaced.spec().incarnation() + 1,
+                incarnation,
                 request.droppedState().stream().sorted().toList(),
                 reloaded,
                 former == null ? List.of() : former.livesAt(saved.timeMs()),
                 former == null ? List.of() : former.timedAt(saved.timeMs(), request.droppedState()),
-                Restoration.Inheritance.NONE.with(handover.firstSizesFor(new Layout(graph, sized)), null));
+                Restoration.Inheritance.NONE
+                        .with(handover.firstSizesFor(plain), null)
+                        .withAnnexes(handover.annexesFor(plain, incarnation)));
         Layout layout = new Layout(graph, sized.restoredBy(start));
         BinRunner.check(layout);
         BridgeChoices.demand(graph, topics);
@@ -290,14 +294,9 @@ public final class JobRestore implements AutoCloseable {
             return;
         }
         Layout old = former.layout();
-        List<String> own = Stream.concat(
-                        Stream.of(
-                                old.clusterLedger().topic(),
-                                old.pulse().topic(),
-                                old.tableLog().topic()),
-                        old.stages().stream()
-                                .filter(stage -> stage.kind() == Stage.Kind.EXCHANGE || old.hasSourceTime(stage))
-                                .map(Stage::topic))
+        List<String> own = old.topics().stream()
+                .filter(topic -> !TopicClaims.isUsers(old, topic))
+                .map(Topic::name)
                 .filter(topic -> !job.topics().containsKey(topic) && topics.exists(topic))
                 .toList();
         try {

@@ -10,7 +10,6 @@ import java.util.Set;
 /// @param scratch a folder in which the state is sorted
 /// @param droppedState the operators, and as `OPERATOR/STATE` the states, to leave out
 /// @param newInput the input topics of which the operator says that the savepoint covers no record
-/// @param mayAddPartitions whether the operator says that the sources' producers are ready for that
 
 public record RestoreRequest(
         String url,
@@ -20,8 +19,7 @@ public record RestoreRequest(
         Consent consent,
         Set<String> droppedState,
         Set<String> droppedParams,
-        Set<String> newInput,
-        boolean mayAddPartitions) {
+        Set<String> newInput) {
 
     Division.Part part() {
         return new Division.Part(shard, shards);

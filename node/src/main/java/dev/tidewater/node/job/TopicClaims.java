@@ -148,6 +148,11 @@ final class TopicClaims {
         }
     }
 
+    /// Whether users' programs write or read a topic of the job.
+    static boolean isUsers(Layout layout, Topic topic) {
+        return topic.use() == Topic.Use.SINK || isForProducers(layout, topic.name());
+    }
+
     static boolean isForProducers(Layout layout, String topic) {
         return layout.graph().nodes().stream()
                 .anyMatch(node -> node instanceof Node.Source source

@@ -205,13 +205,14 @@ class JobRestoreTest {
         String last = save(config, old, "last", 1L, 1);
         assertThatThrownBy(() -> restore(last, next, Map.of("lanes", "1")))
                 .hasMessageContaining("cannot take any away");
+        assertThatThrownBy(() -> restore(last, config, Map.of())).hasMessageContaining("belongs to another job");
+        new TopicSetup(kafka).grow(List.of(new Topic("heir-in", 3, Topic.Use.SOURCE)));
         assertThatThrownBy(() -> restore(last, next, Map.of("lanes", "3", "param.partitioning", "JAVA")))
                 .hasMessageContaining("Partitioning.ANY");
-        assertThatThrownBy(() -> restore(last, config, Map.of())).hasMessageContaining("belongs to another job");
-        assertThatThrownBy(() -> restore(last, next, Map.of("lanes", "3"))).hasMessageContaining("--add-partitions");
+
         assertThat(JobRecord.read(kafka, "heir")).contains(old);
 
-        JobRecord heir = restore(last, next, Map.of("lanes", "3"), true);
+        JobRecord heir = restore(last, next, Map.of("lanes", "3"));
         assertThat(heir.spec().inheritance().offsets())
                 .containsEntry("heir-in", List.of(1L, 0L, 0L))
                 .containsEntry("heir-out", List.of(1L));
@@ -229,6 +230,28 @@ class JobRestoreTest {
                 .hasMessageContaining("heir.ledger");
     }
 
+    @Test
+    void aSourceKeepsItsPartitionsAndFurtherLanesGetATopicOfTheJob() throws IOException {
+        Config config = config("wide", "List").with(Map.of("param.partitioning", "JAVA"));
+        String first = save(config, JobCreation.ensure(config, _ -> {}), "wide-first", 0L, 0);
+        Config wider =
+                config.with(Map.of("lanes", "4", "store", dir.resolve("wide-2").toString()));
+
+        JobRecord wide = restore(first, wider, Map.of());
+
+        assertThat(kafka.identify("wide-in").partitions()).isEqualTo(2);
+        assertThat(List.of(1, 2))
+                .map(wide.layout(JobCode.load(wider), wider).stage(0)::partition)
+                .containsExactly(new Partition("wide-in", 1), new Partition("wide.lanes.wide-in.2", 2));
+
+        restore(
+                save(wider, wide, "wide-second", 0L, 0),
+                wider,
+                Map.of("store", dir.resolve("wide-3").toString()));
+        assertThat(kafka.identify("wide-in").partitions()).isEqualTo(2);
+        assertThat(kafka.identify("wide.lanes.wide-in.3").partitions()).isEqualTo(4);
+    }
+
     /// A resize leaves a job in the same shape as the first restore does.
     @Test
     void aCompactedSinkKeepsItsPartitionsUnderAnyMultipleOfItsLanes() throws IOException {
@@ -236,10 +259,10 @@ class JobRestoreTest {
         String first = save(config, JobCreation.ensure(config, _ -> {}), "kept-first", 0L, 0);
         Config wider =
                 config.with(Map.of("lanes", "4", "store", dir.resolve("kept-2").toString()));
-        assertThatThrownBy(() -> restore(first, wider, Map.of("lanes", "3"), true))
+        assertThatThrownBy(() -> restore(first, wider, Map.of("lanes", "3")))
                 .hasMessageContaining("no multiple of its partitions");
 
-        String second = save(wider, restore(first, wider, Map.of(), true), "kept-second", 0L, 0);
+        String second = save(wider, restore(first, wider, Map.of()), "kept-second", 0L, 0);
         Config last = wider.with(Map.of("store", dir.resolve("kept-3").toString()));
         JobRecord third = restore(second, last, Map.of());
 
@@ -412,13 +435,9 @@ class JobRestoreTest {
     }
 
     private static JobRecord restore(String url, Config config, Map<String, String> settings, String... dropped) {
-        return restore(url, config, settings, false, dropped);
-    }
 
-    private static JobRecord restore(
-            String url, Config config, Map<String, String> settings, boolean mayAddPartitions, String... dropped) {
-        try (JobRestore restore = JobRestore.open(new RestoreRequest(
-                url, 0, 1, dir, Consent.NONE, Set.of(dropped), Set.of(), Set.of(), mayAddPartitions))) {
+        try (JobRestore restore = JobRestore.open(
+                new RestoreRequest(url, 0, 1, dir, Consent.NONE, Set.of(dropped), Set.of(), Set.of()))) {
             return restore.ensure(config.with(settings), _ -> {}).orElseThrow();
         }
     }

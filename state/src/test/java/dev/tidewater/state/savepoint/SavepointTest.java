@@ -56,7 +56,7 @@ class SavepointTest {
         writer.claim();
         writer.putCode(Checksums.sha256(JAR), JAR);
         SavedStage stage =
-                new SavedStage("in", Stage.Kind.SOURCE, "in", 1, List.of(), List.of(), null, List.of(shares));
+                new SavedStage("in", Stage.Kind.SOURCE, "in", null, 1, List.of(), List.of(), null, List.of(shares));
         writer.seal(new SavepointManifest(
                 1,
                 new SavedJob("job", 5, false, 1, List.of(), List.of(stage)),

@@ -23,7 +23,7 @@ record Recording(Map<Partition, Tape> acknowledged, Map<Partition, Tape> doubtfu
         implements AutoCloseable {
     static Recording in(Path folder, Layout layout) {
         Map<String, Integer> topics =
-                new HashMap<>(Map.of(layout.stage(0).topic(), layout.stage(0).lanes()));
+                new HashMap<>(Map.of(layout.stage(0).topic(), layout.stage(0).partitions()));
         layout.spec().startOffsets().forEach((bridged, starts) -> topics.put(bridged, starts.size()));
         List<Partition> inputs = topics.entrySet().stream()
                 .flatMap(topic ->

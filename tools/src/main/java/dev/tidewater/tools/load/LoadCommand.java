@@ -101,7 +101,7 @@ public final class LoadCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "This cluster's job reads " + input + ". `load` feeds only the fleet job.");
         }
-        if (shard.index() >= cluster.layout().stage(0).lanes()) {
+        if (shard.index() >= cluster.layout().stage(0).partitions()) {
             throw new IllegalArgumentException(
                     "Shard " + shard.index() + " has no lane. Use no more shards than lanes.");
         }

@@ -1,7 +1,5 @@
 package dev.tidewater.tools.verify;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidewater.api.Partitioning;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.bin.FormerRecords;
@@ -102,7 +100,9 @@ final class InputLaneCheck {
             isBeforeSplice = true;
             reference.goOnIn(
                     lane.index() % resizing.formerLanes(),
-                    resizing.formerLanes() == 1 ? Partitioning.JAVA : imposed(resizing, resizing.formerAnyThrough()));
+                    resizing.formerLanes() == 1 ? Partitioning.JAVA : imposed(stage, resizing.formerLanes()));
+        } else if (stage.annex() != null) {
+            reference.goOnIn(lane.index(), Partitioning.ANY);
         }
         reference.follow(RecordedDecisions.of(scope, List.of(lane)));
         scope.tables().get().ifPresent(tables -> reference.readTables(tables::at));
@@ -111,8 +111,8 @@ final class InputLaneCheck {
         formerRecords = new FormerRecords(scope.layout(), lane);
     }
 
-    private static @Nullable Partitioning imposed(Resizing resizing, int anyThrough) {
-        return JobVersion.newestOf(resizing.upgrades()).number() <= anyThrough ? Partitioning.ANY : null;
+    private static @Nullable Partitioning imposed(Stage source, int lanes) {
+        return lanes > source.partitions() ? Partitioning.ANY : null;
     }
 
     /// Returns the second pass that the lane needs, if forwards can reach it.
@@ -189,8 +189,8 @@ final class InputLaneCheck {
         }
         if (isBeforeSplice && !splice.isBefore(record.offset())) {
             isBeforeSplice = false;
-            Resizing resizing = requireNonNull(scope.layout().spec().resizing());
-            reference.goOnIn(lane.index(), imposed(resizing, resizing.anyThrough()));
+            Stage stage = scope.layout().stage(lane.stage());
+            reference.goOnIn(lane.index(), imposed(stage, stage.lanes()));
         }
         Control control = marks.control(record);
         Origin origin = marks.origin(record);

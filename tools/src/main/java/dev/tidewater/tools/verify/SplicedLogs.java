@@ -60,9 +60,7 @@ final class SplicedLogs implements Logs {
     @Override
     public Cursor open(Partition partition, long offset) {
         return layout.stages().stream()
-                .filter(stage -> stage.kind() == Stage.Kind.SOURCE
-                        && !stage.isAdded()
-                        && stage.topic().equals(partition.topic()))
+                .filter(stage -> stage.kind() == Stage.Kind.SOURCE && !stage.isAdded() && stage.reads(partition))
                 .findAny()
                 .<Cursor>map(stage -> new Spliced(stage, partition.index(), offset))
                 .orElseGet(() -> logs.open(partition, offset));

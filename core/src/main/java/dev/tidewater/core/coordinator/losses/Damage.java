@@ -58,7 +58,7 @@ record Damage(Layout layout, List<Sighting> losses, boolean followsUnknown) {
     }
 
     private boolean hits(Stage stage) {
-        return losses.stream().anyMatch(lost -> lost.partition().topic().equals(stage.topic()));
+        return losses.stream().anyMatch(lost -> stage.reads(lost.partition()));
     }
 
     /// Whether a replay of a stage may give other results. What an exchange has lost is only sent again.

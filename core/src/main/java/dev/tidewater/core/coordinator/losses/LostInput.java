@@ -65,7 +65,7 @@ record LostInput(
     boolean hitsSourceOf(Stage stage) {
         return damage.layout().stages().stream()
                 .filter(other -> other.root() == stage.root())
-                .anyMatch(other -> stillLost().map(Partition::topic).anyMatch(other.topic()::equals));
+                .anyMatch(other -> stillLost().anyMatch(other::reads));
     }
 
     /// Whether a checkpoint may hold some of what its lane's partition has lost.

@@ -9,10 +9,8 @@ import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,13 +28,11 @@ record PointBasis(RestorePoint point, Damage damage, Remains remains) implements
                 .map(point -> new PointBasis(point, damage, remains))
                 .filter(PointBasis::precedesDivergences)
                 .toList();
-        Set<String> inputs = Stream.concat(
-                        damage.layout().stages().stream().map(Stage::topic),
-                        damage.layout().tableLogs().stream().map(Partition::topic))
-                .collect(Collectors.toSet());
+        Predicate<Partition> isInput = partition -> damage.layout().tableLogs().contains(partition)
+                || damage.layout().stages().stream().anyMatch(stage -> stage.reads(partition));
         // The proof of a loss takes a second, so one lost partition is asked about all points at once.
         all.forEach(basis -> basis.holds(basis::isFirstLost));
-        Predicate<PointBasis> hasWholeInput = basis -> basis.isWholeIn(partition -> inputs.contains(partition.topic()));
+        Predicate<PointBasis> hasWholeInput = basis -> basis.isWholeIn(isInput);
         return all.stream()
                 .filter(basis -> basis.isWholeIn(_ -> true) && basis.hasFiles())
                 .findFirst()

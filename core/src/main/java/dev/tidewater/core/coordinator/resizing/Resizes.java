@@ -81,9 +81,7 @@ public final class Resizes {
     }
 
     /// Begins a resize. A size of 0 stays as it is. Asking again for the same sizes is harmless.
-    ///
-    /// @param mayAddPartitions whether the operator says that the producers can bear that
-    public CompletableFuture<ResizeRun> begin(Sizes asked, boolean mayAddPartitions) {
+    public CompletableFuture<ResizeRun> begin(Sizes asked) {
         Sizes present = Sizes.of(layout.spec());
         Sizes sizes = asked.orThoseOf(present);
         ResizeRun last = settled();
@@ -100,11 +98,6 @@ public final class Resizes {
         sizes.whyNotAfter(present).or(this::obstacle).ifPresent(why -> {
             throw refused(why);
         });
-        if (sizes.lanes() > present.lanes()
-                && !mayAddPartitions
-                && layout.stages().stream().anyMatch(layout::goesByStamps)) {
-            throw refused(Sizes.ADDS_PARTITIONS);
-        }
         doublings = 0;
         return record(ResizeRun.of(last.incarnation() + 1, sizes, State.SAVING, last.lastPause()));
     }
