@@ -23,7 +23,13 @@ does not help, since a successor has to send it, and the fence is forgotten too.
 
 **A broker's wrong clock in a bridged topic's history.** See [the bridges' remaining cases](bridge-time-remainders.md#a-brokers-wrong-clock).
 
+**A clock that is off by more than the producers' expiry** ([expiry-1](bugs/expiry-1.md)), and **a first batch that a new partition refuses** ([lanes-1](bugs/lanes-1.md)). Both happen between a producer and a broker.
+The log then equals one in which the producer had sent the record twice, or not at all.
+
 ## Information that is gone
+
+**What Kafka's own cleaner removes by a wrong clock.** Tidewater turns that cleaner off where it owns the retention. A bridged topic has other readers and is not ours to change, and a compacted sink exists to be compacted.
+A second reading found that the manual said "one wrong clock deletes nothing" without these exceptions. They follow from Kafka's rules, and no run has shown them.
 
 **A bridged record's time of arrival,** once Kafka has [lost its copy](bridge-time-remainders.md#a-lost-copy).
 
