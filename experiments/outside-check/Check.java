@@ -10,7 +10,7 @@ import org.apache.kafka.common.utils.Utils;
 final class Check {
     enum Claim {
         UPGRADES, MOVE_LATENCY, SAVED_ONCE, EQUALS_REFERENCE, LIVE_EQUALS_LOG, ONE_OWNER, MOVES_END, HELD_AT_CUT,
-        TRUE_TIMES, LOSSES_TOLD, HISTORY_ACROSS_A_LOSS, KEPT_FOR_RETENTION
+        TRUE_TIMES, LOSSES_TOLD, HISTORY_ACROSS_A_LOSS, KEPT_FOR_RETENTION, SAVEPOINT_EXACT
     }
 
     /// `calm` has the spans without faults: `fromMs`, `toMs`, and whether bins were `moving`.
@@ -51,7 +51,7 @@ final class Check {
     final Map<String, Long> counts = new TreeMap<>();
     final List<String> notes = new ArrayList<>();
     final Map<Bin, TreeMap<Long, JsonNode>> tenures = new HashMap<>();
-    private final Map<Model.Output, Bin> homes = new HashMap<>();
+    final Map<Model.Output, Bin> homes = new HashMap<>();
 
     static void main(String[] args) throws IOException {
         Path folder = Path.of(args[0]);
@@ -86,7 +86,8 @@ final class Check {
         results(new Model(input, lanes, skipped, versions), output);
         live(run.live, output);
         tenures(run.owners);
-        positions(output);
+        sequences(output);
+        output.forEach(row -> sentInItsTenure(row, Position.of(row)));
         moves(run.moves, _ -> false);
         if (run.moves.stream().anyMatch(step -> number(step, "plan") == 1)) releases(run.moves, run.handovers, _ -> 0, _ -> false);
         else notes.add("Some plans are no longer listed, so releases are not matched with steps.");
@@ -149,14 +150,14 @@ final class Check {
             }
         }
         Stream.concat(actual.keySet().stream(), model.outputs.keySet().stream()).distinct().forEach(key ->
-                compare(key, model.outputs.getOrDefault(key, List.of()), actual.getOrDefault(key, List.of())));
-        compare("the sorted rejects", model.rejects.stream().sorted().toList(), rejects.stream().sorted().toList());
+                compare(Claim.EQUALS_REFERENCE, key, model.outputs.getOrDefault(key, List.of()), actual.getOrDefault(key, List.of())));
+        compare(Claim.EQUALS_REFERENCE, "the sorted rejects", model.rejects.stream().sorted().toList(), rejects.stream().sorted().toList());
     }
 
-    private void compare(Object what, List<String> expected, List<String> actual) {
+    void compare(Claim claim, Object what, List<String> expected, List<String> actual) {
         int at = Arrays.mismatch(expected.toArray(), actual.toArray());
         if (at < 0) return;
-        fail(Claim.EQUALS_REFERENCE, "%s, record %d: expected %s, got %s".formatted(what, at,
+        fail(claim, "%s, record %d: expected %s, got %s".formatted(what, at,
                 at < expected.size() ? expected.get(at) : "none", at < actual.size() ? actual.get(at) : "none"));
     }
 
@@ -197,7 +198,8 @@ final class Check {
         });
     }
 
-    private void positions(List<Row> output) {
+    /// Each bin numbers its output without a gap or a repeat, and no owner sends after a later one.
+    void sequences(List<Row> output) {
         var latest = new HashMap<Channel, Position>();
         for (Row row : output) {
             var at = Position.of(row);
@@ -210,7 +212,6 @@ final class Check {
             if (before != null && before.timeMs == at.timeMs && before.generation != at.generation) {
                 count("times that a bin's outputs changed generation within a millisecond");
             }
-            sentInItsTenure(row, at);
         }
     }
 

@@ -27,7 +27,7 @@ final class Model {
 
     private static final class Window {
         Span span;
-        long closesMs, fleet, reports, events, speedSum, speedMax, anomalies;
+        long opensMs, closesMs, fleet, reports, events, speedSum, speedMax, anomalies;
 
         void add(long moreEvents, long moreSpeed, long topSpeed, long moreAnomalies) {
             reports++;
@@ -42,14 +42,22 @@ final class Model {
         final Map<Span, Window> open = new HashMap<>();
         final Queue<Window> due = new PriorityQueue<>(
                 Comparator.<Window>comparingLong(window -> window.closesMs).thenComparingLong(w -> w.span.startMs));
+        final List<Window> all = new ArrayList<>();
 
-        Window get(Span span, long closesMs, long fleet) {
+        Stream<String> openAt(long timeMs, String operator) {
+            return all.stream().filter(w -> w.opensMs < timeMs && timeMs <= w.closesMs)
+                    .map(w -> "%s %s %d %d".formatted(operator, w.span.key, w.span.startMs, w.closesMs));
+        }
+
+        Window get(Span span, long opensMs, long closesMs, long fleet) {
             return open.computeIfAbsent(span, _ -> {
                 var window = new Window();
                 window.span = span;
                 window.closesMs = closesMs;
                 window.fleet = fleet;
+                window.opensMs = opensMs;
                 due.add(window);
+                all.add(window);
                 return window;
             });
         }
@@ -97,6 +105,17 @@ final class Model {
         fleetWindows.closeThrough(Long.MAX_VALUE, this::closeFleetWindow);
     }
 
+    /// What a savepoint of this time holds, apart from the codebooks and the windows' totals.
+    Stream<String> stateAt(long timeMs) {
+        var counters = Map.of(Row.SCORES, "model", Row.ALERTS, "alert-numbers");
+        var counts = outputs.keySet().stream().filter(key -> counters.containsKey(key.topic)).flatMap(key -> {
+            long count = outputs.get(key).stream().filter(text -> Long.parseLong(text.split(", ")[1]) < timeMs).count();
+            return count == 0 ? Stream.empty() : Stream.of("%s %s %d".formatted(counters.get(key.topic), key.key, count));
+        });
+        return Stream.of(counts, vehicleWindows.openAt(timeMs, "vehicle-windows"), fleetWindows.openAt(timeMs, "fleet-windows"))
+                .flatMap(items -> items);
+    }
+
     /// A misplaced event counts where its producer put it. Under earlier rules it counted where its copy lies.
     private static Row.Place datedBy(Row row) {
         if (row.header() == null || row.header()[0] != 3) return row.place();
@@ -136,7 +155,7 @@ final class Model {
         }
         long startMs = in.deviceMs / WINDOW_MS * WINDOW_MS;
         long closesMs = Math.clamp(startMs + WINDOW_MS, timeMs, timeMs + WINDOW_MS) + versions.graceMs(row.partition(), timeMs);
-        vehicleWindows.get(new Span(vehicle, startMs), closesMs, in.fleet)
+        vehicleWindows.get(new Span(vehicle, startMs), timeMs, closesMs, in.fleet)
                 .add(1, in.signals[0], in.signals[0], anomalies);
     }
 
@@ -144,7 +163,7 @@ final class Model {
         list(Row.VEHICLE_WINDOWS, w.span.key)
                 .add(text(w.span.startMs, w.closesMs, w.fleet, w.events, w.speedSum, w.speedMax, w.anomalies));
         fleetWindows.closeThrough(w.closesMs, this::closeFleetWindow);
-        fleetWindows.get(new Span(Long.toString(w.fleet), w.span.startMs), (w.closesMs / 1000 + 1) * 1000, w.fleet)
+        fleetWindows.get(new Span(Long.toString(w.fleet), w.span.startMs), w.closesMs, (w.closesMs / 1000 + 1) * 1000, w.fleet)
                 .add(w.events, w.speedSum, w.speedMax, w.anomalies);
     }
 

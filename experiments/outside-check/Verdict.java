@@ -24,13 +24,17 @@ final class Verdict {
 
     record Record(List<Row> sent, List<Row> live, List<Row> log, List<JsonNode> owners, List<JsonNode> moves,
             List<JsonNode> losses, List<JsonNode> counts, List<Damage> damage, List<JsonNode> clocks,
-            List<JsonNode> handovers, JsonNode job) {
+            List<JsonNode> handovers, List<JsonNode> layouts, List<JsonNode> savepoints, JsonNode job) {
         static Record read(Path folder) throws IOException {
-            return new Record(Row.read(folder.resolve("sent")), Row.read(folder.resolve("live")),
+            var sent = Row.read(folder.resolve("sent"));
+            sent.addAll(Row.read(folder.resolve("sent-rdkafka")));
+            sent.sort(Comparator.comparingLong(Row::seenUs));
+            return new Record(sent, Row.read(folder.resolve("live")),
                     Row.read(folder.resolve("log")), Check.json(folder.resolve("owners")),
                     Check.json(folder.resolve("moves")), Check.json(folder.resolve("losses")), Check.json(folder.resolve("counts")),
                     new ArrayList<>(Check.json(folder.resolve("damage")).stream().map(Damage::of).toList()),
                     Check.json(folder.resolve("clocks")), Check.handovers(folder),
+                    Check.json(folder.resolve("layouts")), Check.json(folder.resolve("savepoints")),
                     Check.json(folder.resolve("job")).getFirst());
         }
     }
@@ -46,14 +50,14 @@ final class Verdict {
     static final long FOLLOWED_MS = 5000;
 
     final Check check = new Check();
-    final List<Row> standing;
+    final List<Row> standing = new ArrayList<>();
     private final Record run;
     private final Map<Damage, Map<Check.Bin, Check.Position>> heard = new HashMap<>();
 
     static void main(String[] args) throws IOException {
         Path folder = Path.of(args[0]);
         new Verdict(Record.read(folder)).check
-                .report(folder, EnumSet.range(Check.Claim.SAVED_ONCE, Check.Claim.KEPT_FOR_RETENTION));
+                .report(folder, EnumSet.range(Check.Claim.SAVED_ONCE, Check.Claim.SAVEPOINT_EXACT));
     }
 
     Verdict(Record run) {
@@ -65,7 +69,13 @@ final class Verdict {
         live();
         losses();
         var output = run.log.stream().filter(row -> !row.topic().equals(Row.INPUT)).toList();
-        standing = standing(output);
+        var layouts = byLayout(output);
+        for (var former : layouts.subList(0, run.layouts.size())) {
+            check.sequences(former);
+            check.homes.clear();
+            standing.addAll(former);
+        }
+        standing.addAll(standing(layouts.getLast()));
 
         boolean declared = run.job.get("partitioning").asText().equals("java");
         Predicate<Row> refused = row -> declared && Check.misplaced(row, LastingClients.LANES);
@@ -74,10 +84,35 @@ final class Verdict {
         events.stream().filter(refused).forEach(row -> model.rejects.add(row.content()));
         events.stream().filter(row -> Check.misplaced(row, LastingClients.LANES)).forEach(_ -> check.count("inputs misplaced"));
         check.results(model, standing);
+        run.savepoints.forEach(savepoint -> saved(savepoint, model));
         check.tenures(run.owners);
-        output.forEach(this::sender);
+        layouts.getLast().forEach(this::sender);
         check.moves(run.moves, this::forgotten);
         check.releases(run.moves, run.handovers, this::doubtMs, this::planless);
+    }
+
+    /// Each restore and resize begins a layout, which has the output from its time on. No earlier one sends after it.
+    private List<List<Row>> byLayout(List<Row> output) {
+        var layouts = Stream.<List<Row>>generate(ArrayList::new).limit(run.layouts.size() + 1).toList();
+        var latest = new HashMap<String, Integer>();
+        for (Row row : output) {
+            long timeMs = Check.Position.of(row).timeMs();
+            int layout = (int) run.layouts.stream().filter(each -> Check.number(each, "fromMs") <= timeMs).count();
+            if (latest.merge(row.log(), layout, Math::max) > layout) check.fail(Check.Claim.ONE_OWNER, "a former layout sent " + row);
+            layouts.get(layout).add(row);
+            check.count("outputs of layout " + layout);
+        }
+        return layouts;
+    }
+
+    /// `dump` prints a fleet's number as a signed one.
+    private void saved(JsonNode savepoint, Model model) {
+        long timeMs = Check.number(savepoint, "timeMs");
+        var negative = Pattern.compile("(?<= )-\\d+");
+        var items = savepoint.get("items").valueStream().map(item -> negative.matcher(item.asText())
+                .replaceFirst(fleet -> Integer.toUnsignedString(Integer.parseInt(fleet.group())))).sorted().toList();
+        check.counts.merge("items in savepoints", (long) items.size(), Long::sum);
+        check.compare(Check.Claim.SAVEPOINT_EXACT, "the savepoint of " + timeMs, model.stateAt(timeMs).sorted().toList(), items);
     }
 
     /// The input that only the consumer still has. Its retention must have passed by the end of the run.
@@ -100,22 +135,25 @@ final class Verdict {
     /// The log holds each acknowledged input once, unless the script took it, and otherwise only sends in doubt.
     private void acknowledgements(List<Row> events) {
         var unexplained = events.stream().collect(Collectors.toMap(Row::place, row -> row));
-        var inDoubt = new HashSet<String>();
+        var inDoubt = new HashMap<String, Row>();
         long lastUs = run.sent.getFirst().seenUs();
         for (Row ack : run.sent) {
             if (ack.offset() >= 0) {
                 check.counts.merge("ms, the longest time without an acknowledgement", (ack.seenUs() - lastUs) / 1000, Math::max);
                 lastUs = ack.seenUs();
             }
-            check.count(ack.offset() < 0 ? "inputs in doubt" : "inputs acknowledged");
-            if (ack.offset() < 0) inDoubt.add(ack.content());
+            check.count(ack.partition() < 0 ? "inputs in doubt" : "inputs acknowledged" + (ack.offset() < 0 ? " with no offset" : ""));
+            if (ack.offset() < 0) inDoubt.put(ack.content(), ack);
             else if (same(ack, unexplained.get(ack.place()))) unexplained.remove(ack.place());
             else if (taken(ack)) check.count("inputs acknowledged, and lost with their log");
             else check.fail(Check.Claim.SAVED_ONCE, "acknowledged " + ack + ", but the log has " + unexplained.get(ack.place()));
         }
         for (Row row : unexplained.values()) {
-            if (!inDoubt.remove(row.content())) check.fail(Check.Claim.SAVED_ONCE, "nobody sent " + row);
+            if (inDoubt.remove(row.content()) == null) check.fail(Check.Claim.SAVED_ONCE, "nobody sent " + row);
         }
+        // librdkafka can report success without an offset.
+        inDoubt.values().stream().filter(ack -> ack.partition() >= 0 && !taken(ack))
+                .forEach(ack -> check.fail(Check.Claim.SAVED_ONCE, "acknowledged, but in no partition: " + ack));
     }
 
     /// The consumer saw what the logs hold now, and nothing else but what the script took. No sink may be trimmed.

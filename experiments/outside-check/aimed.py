@@ -4,7 +4,7 @@ from signal import SIGCONT, SIGSTOP
 
 from nodes import BROKERS, WORKERS, addresses
 
-PATIENCE = 120
+PATIENCE = 120  # The seconds within which the manual has output resume after a repair.
 # With these, a standby's pin moves after about half a minute, and a worker's cache is as small as it can be.
 SETTINGS = {"repinned": {"checkpoint-interval": "100ms", "worker-memory": "256m"}, "demoted": {}}
 

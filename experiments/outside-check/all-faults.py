@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Runs the fleet job under load and moves, through overlapping kills, pauses, cuts, wrong clocks and two lost logs.
+"""Runs the fleet job under load and moves, through overlapping crashes, slow nodes, wrong clocks and lost logs.
 
 It does so with each partitioning in turn, and Verdict.java holds what stock clients saw against the promises.
 It exits with 0 if all were kept, 1 if one was broken, and 2 if the run could not be made. The record is kept unless
-it exits with 0. It needs root, for a network namespace of its own, and nft, gcc, and a JDK 25 in JAVA_HOME.
+it exits with 0. It needs root, for a network namespace of its own, and nft, gcc, kcat, confluent_kafka and a JDK 25 in JAVA_HOME.
 """
 import argparse, contextlib, itertools, json, random, shutil, subprocess, sys, tempfile, threading, time, traceback
 from collections import Counter
@@ -12,7 +12,8 @@ from pathlib import Path
 from signal import SIGCONT, SIGSTOP, SIGTERM, signal
 
 sys.dont_write_bytecode = True
-import aimed, handovers
+import aimed, handovers, life
+from aimed import PATIENCE
 from nodes import BROKERS, COORDINATORS, HERE, NODES, WORKERS, Cluster, addresses, isolate, wait_for
 
 # The partitions that may go back, of which a loss takes one or two. With "all", the brokers' whole disks do.
@@ -26,19 +27,19 @@ LOSSES = {
     "ledger": [f"fleet.ledger-{i}" for i in range(5)],
     "plans": ["fleet.ledger-0"],
 }
-# A wipe is a kill after which the node's disk is empty.
-CRASHES = [*itertools.product(["kill", "pause", "cut"], ["worker", "leader", "broker"]), ("wipe", "worker")]
-PATIENCE = 120  # The seconds within which the manual has output resume after a repair.
+# A wipe is a kill after which the node's disk is empty. After a rewind, it is some seconds old.
+CRASHES = [*itertools.product(["kill", "pause", "cut", "slow"], ["worker", "leader", "broker"]), ("wipe", "worker"), ("rewind", "worker")]
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("release", type=lambda path: Path(path).resolve(), help="an unpacked release")
 parser.add_argument("seed", type=int)
 parser.add_argument("--partitioning", nargs="+", choices=["any", "java"], default=["any", "java"])
 parser.add_argument("--lose", nargs="*", choices=LOSSES, help="the logs to lose; by default one with input and one without")
+parser.add_argument("--life", nargs="+", choices=life.STEPS, default=[], help="what to do to the job, in this order, before logs are lost")
 parser.add_argument("--clocks", type=int, default=1, choices=[0, 1, 2], help="how many are wrong at a time")
 parser.add_argument("--crashes", type=int, default=2, help="how many kills, pauses and cuts there are at a time")
 parser.add_argument("--aim", choices=aimed.SETTINGS, help="replace all faults and moves by a scene of aimed.py")
-parser.add_argument("--rate", type=int, default=2000, help="events a second")
+parser.add_argument("--rate", type=int, default=2000, help="events a second from the Java producer; librdkafka adds a quarter")
 parser.add_argument("--retention", type=int, default=86400, help="input-retention in seconds")
 parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="a setting of the cluster")
 parser.add_argument("--keep", action="store_true", help="keep the record of a good run too")
@@ -60,6 +61,8 @@ class Run:
         self.cluster = Cluster(args.release, folder / "cluster", settings | dict(s.split("=", 1) for s in args.set))
         self.over, self.problems, self.counts = threading.Event(), [], Counter()
         self.phase, self.plans = "with no loss", {}
+        self.lanes, self.bins, self.calmed, self.living = 4, 128, False, bool(args.life)
+        self.pool, self.tasks = ThreadPoolExecutor(16), []
         # A node has one crash at a time, and so have the brokers together.
         self.locks = {name: threading.Lock() for name in NODES} | dict.fromkeys(BROKERS, threading.Lock())
 
@@ -83,6 +86,27 @@ class Run:
     def kill(self, *names):
         self.problems += [f"{name} stopped by itself" for name in self.cluster.kill(*names)]
 
+    def aside(self, *call):
+        self.tasks.append(self.pool.submit(*call))
+        return self.tasks[-1]
+
+    @contextlib.contextmanager
+    def holding(self, *names):
+        """Keeps other crashes away from these nodes."""
+        with contextlib.ExitStack() as held:
+            for name in names:
+                held.enter_context(self.locks[name])
+            yield
+
+    @contextlib.contextmanager
+    def calm(self):
+        """No crash or wrong clock begins meanwhile. Bins go on moving."""
+        self.say("calm begins")
+        self.calmed = True
+        yield
+        self.calmed = False
+        self.say("calm ends")
+
     def waited_for(self, test):
         return wait_for(lambda: self.over.is_set() or test(), PATIENCE)
 
@@ -103,7 +127,7 @@ class Run:
         rng = self.random("moves")
         while not self.over.wait(rng.uniform(0.3, 1.2)):
             worker, stage = rng.choice(WORKERS), rng.choice([0, 0, 1, 2])
-            bins = 16 if stage else 128
+            bins = 16 if stage else self.bins
             first = rng.randrange(bins)
             move = f"move?stage={stage}&bins={first}-{min(bins - 1, first + rng.randrange(bins // 3))}&worker={worker}"
             path = rng.choice([move] * 4 + [f"{move}&plannedMs={now_ms() // 1000 * 1000 + 3000}", "rebalance", f"drain?worker={worker}"])
@@ -122,6 +146,8 @@ class Run:
         """A crash whose node is busy keeps its turn, and the next one takes its place."""
         rng, deck = self.random(f"crashes {number}"), []
         while not self.over.wait(rng.uniform(3, 9)):
+            if self.calmed:
+                continue
             if len(set(deck)) < len(CRASHES):
                 deck += rng.sample(CRASHES, len(CRASHES))
             if done := next((card for card in dict.fromkeys(deck) if self.try_crash(rng, *card)), None):
@@ -145,11 +171,18 @@ class Run:
 
     def crash(self, rng, how, name, seconds):
         match how:
-            case "kill" | "wipe":
+            case "kill" | "wipe" | "rewind":
+                disk, copy = self.cluster.folder / name, self.cluster.folder / f"old-{name}"
+                if how == "rewind":
+                    wait_for(disk.exists, PATIENCE)
+                    self.copy([name], {disk: copy})
+                    self.over.wait(10)
                 self.say(how, name, "for", seconds, "s")
                 self.kill(name)
-                if how == "wipe":
-                    shutil.rmtree(self.cluster.folder / name, ignore_errors=True)
+                if how != "kill":
+                    shutil.rmtree(disk, ignore_errors=True)
+                if how == "rewind":
+                    copy.rename(disk)
                 self.over.wait(seconds)
                 self.cluster.start(name)
                 self.over.wait(10 if name in BROKERS else 3)
@@ -158,6 +191,10 @@ class Run:
                 self.cluster.signal(SIGSTOP, name)
                 self.over.wait(seconds)
                 self.cluster.signal(SIGCONT, name)
+            case "slow":
+                self.say("slow", name, "for", seconds + 5, "s")
+                with aimed.throttled(self.cluster, name):
+                    self.over.wait(seconds + 5)
             case "cut":
                 peers = rng.choice([NODES, BROKERS, COORDINATORS if name in WORKERS else WORKERS])
                 ways = rng.choice([["in", "out"], ["in", "out"], ["in"], ["out"]])
@@ -165,11 +202,20 @@ class Run:
                 with self.cluster.cut(name, set(peers) - {name}, ways):
                     self.over.wait(seconds)
 
+    def copy(self, names, copies):
+        """Copies folders as they are at one moment, while these nodes stand still."""
+        self.cluster.signal(SIGSTOP, *names)
+        time.sleep(0.2)
+        for path, copy in copies.items():
+            subprocess.run(["cp", "-a", path, copy], check=True)
+        self.cluster.signal(SIGCONT, *names)
+
     def step_clocks(self, number):
-        """Each role's clock is ahead and behind, by seconds and by days."""
+        """Each role's clock is ahead and behind, by seconds and by days. That repeats while steps of --life are left."""
         rng = self.random(f"clocks {number}")
-        for role, sign, sizes in rng.sample(list(itertools.product(
-                ["worker", "leader", "broker"], [1, -1], [[3, 7, 20, 45], [2 * 86400, 8 * 86400]])), 12):
+        deck = rng.sample(list(itertools.product(["worker", "leader", "broker"], [1, -1], [[3, 7, 20, 45], [2 * 86400, 8 * 86400]])), 12)
+        for role, sign, sizes in itertools.chain(deck, itertools.takewhile(lambda _: self.living, itertools.cycle(deck))):
+            self.waited_for(lambda: not self.calmed)
             if self.over.wait(2):
                 return
             name, seconds = self.choose(rng, role), sign * rng.choice(sizes)
@@ -182,12 +228,21 @@ class Run:
             self.note("clocks", {"name": name, "offMs": seconds * 1000, "fromMs": from_ms, "toMs": now_ms()})
             self.say(f"the clock of {name} is right")
 
-    def lose_logs(self, pool):
+    def live(self):
+        self.over.wait(20)
+        for step in args.life:
+            self.phase = f"in the step {step}"
+            self.say("the step", step, "begins")
+            life.STEPS[step](self)
+            self.say("the step", step, "has ended")
+        self.phase, self.living = "with no loss", False
+
+    def lose_logs(self):
         rng = self.random("losses")
         kinds = rng.sample([rng.choice(["all", "source"]), rng.choice(["sink", "exchange", "ledger"])], 2)
-        self.over.wait(20)
-        for kind in kinds if args.lose is None else args.lose:
-            if self.over.wait(10) or self.problems:
+        for number, kind in enumerate(kinds if args.lose is None else args.lose):
+            # The first loss meets a new layout before that has a restore point, if it can.
+            if self.over.wait(0 if args.life and not number else 10) or self.problems:
                 return
             with self.locks[BROKERS[0]]:
                 self.lose(rng, kind)
@@ -196,22 +251,26 @@ class Run:
             if not reported:
                 return self.problems.append(f"the loss ({kind}) was not reported")
             self.phase = "in an acceptance"
-            aimed = pool.submit(self.crash_soon, random.Random(rng.random()))
+            first = self.aside(self.crash_soon, random.Random(rng.random()))
             if not self.waited_for(self.accept):
                 return self.problems.append(f"the loss ({kind}) could not be accepted")
             self.phase, accepted_ms = "in a replay", now_ms()
-            again = pool.submit(self.crash_soon, random.Random(rng.random()))
+            again = self.aside(self.crash_soon, random.Random(rng.random()))
             if not self.waited_for(lambda: self.answered_ms() > accepted_ms):
                 return self.problems.append(f"the replay after the loss ({kind}) did not end")
             self.say("the replay has ended")
             self.phase = "with no loss"
-            aimed.result(), again.result()
-        # Not earlier, since a broker that is still refilling has no log to copy.
+            first.result(), again.result()
+
+    def spoil_disks(self):
+        """This follows the losses, since a broker that is still refilling has no log to copy."""
+        rng = self.random("disks")
         with self.locks[BROKERS[0]]:
-            if not self.waited_for(self.brokers_in_sync):
-                return self.problems.append("a broker stayed behind for two minutes")
-            self.counts["wipe of a broker"] += 1
-            self.crash(rng, "wipe", rng.choice(BROKERS), 2)
+            for how in "rewind", "wipe":
+                if not self.waited_for(self.brokers_in_sync):
+                    return self.problems.append("a broker stayed behind for two minutes")
+                self.counts[f"{how} of a broker"] += 1
+                self.crash(rng, how, rng.choice(BROKERS), 2)
 
     def brokers_in_sync(self):
         """Only then does the manual have an empty disk heal without an operator."""
@@ -225,19 +284,13 @@ class Run:
         paths = [path for name in BROKERS for pattern in patterns for path in (home / name).rglob(pattern)]
         paths = paths if patterns else [home / name for name in BROKERS]
         from_ms = now_ms()
-        self.cluster.signal(SIGSTOP, *BROKERS)
-        time.sleep(0.2)
-        for i, path in enumerate(paths):
-            subprocess.run(["cp", "-a", path, home / f"backup-{i}"], check=True)
-        self.cluster.signal(SIGCONT, *BROKERS)
+        self.copy(BROKERS, {path: home / f"backup-{i}" for i, path in enumerate(paths)})
         self.say("copied", kind, *patterns)
         until_ms = now_ms() + rng.randrange(3000, 9000)
         if not self.waited_for(lambda: self.answered_ms() > until_ms):
             self.problems.append("output stood still for two minutes")
         others = COORDINATORS + WORKERS if kind == "power" else []
-        with contextlib.ExitStack() as held:
-            for name in others:
-                held.enter_context(self.locks[name])
+        with self.holding(*others):
             self.kill(*BROKERS, *others)
             for i, path in enumerate(paths):
                 shutil.rmtree(path)
@@ -275,15 +328,23 @@ class Run:
         return not done.returncode or (self.status() or {}).get("running")
 
     def strike(self):
-        with ThreadPoolExecutor(16) as pool:
+        with self.pool:
             try:
-                endless = [pool.submit(self.move_bins), pool.submit(self.remember_plans)]
-                endless += [pool.submit(self.crash_nodes, i) for i in range(args.crashes)]
-                for task in [pool.submit(self.lose_logs, pool)] + [pool.submit(self.step_clocks, i) for i in range(args.clocks)]:
+                self.aside(self.move_bins), self.aside(self.remember_plans)
+                for i in range(args.crashes):
+                    self.aside(self.crash_nodes, i)
+                clocks = [self.aside(self.step_clocks, i) for i in range(args.clocks)]
+                self.live()
+                self.lose_logs()
+                if not self.problems:
+                    self.spoil_disks()
+                for task in clocks:
                     task.result()
+            except TimeoutError as error:
+                self.problems.append(str(error))
             finally:
                 self.over.set()
-        for task in endless:
+        for task in self.tasks:
             task.result()
 
     def record(self):
@@ -295,12 +356,14 @@ class Run:
         if not wait_for(self.settled, PATIENCE):
             raise RuntimeError("the job did not start")
         self.note("job", {"partitioning": self.partitioning, "retentionSeconds": args.retention})
-        self.note("damage")
-        self.note("clocks")
+        for file in "damage", "clocks", "layouts", "savepoints":
+            self.note(file)
         self.note("answered", 0)
         with open(self.folder / "clients.log", "w") as log:
             clients = java("LastingClients", addresses(BROKERS, 0), self.folder, args.rate, args.seed, stdout=log, stderr=log)
-        cluster.processes["clients"] = clients
+            second = subprocess.Popen([sys.executable, HERE / "rdkafka.py", addresses(BROKERS, 0), self.folder, str(args.rate // 4),
+                                       str(args.seed), self.partitioning], stdout=log, stderr=log)
+        cluster.processes |= {"clients": clients, "rdkafka": second}
         threading.Thread(target=handovers.record, args=(cluster.folder / "logs", self.folder, lambda: clients.poll() is None), daemon=True).start()
         if not wait_for(self.answered_ms, PATIENCE):
             raise RuntimeError("the clients got no output")
@@ -314,11 +377,11 @@ class Run:
             self.problems.append(f"not settled two minutes after the repair: {cluster.command('status').stdout}")
         (self.folder / "stop").touch()
         self.say("input ends")
-        if clients.wait():
+        if second.wait() or clients.wait():
             raise RuntimeError("the clients failed; see clients.log")
         self.note("counts", *self.output_counts() if cluster.api("losses") else [])
         steps = cluster.api("moves", timeout=20)
-        oldest = min(step["plan"] for step in steps)
+        oldest = min((step["plan"] for step in steps), default=0)
         self.note("moves", *(step for plan, older in self.plans.items() if plan < oldest for step in older), *steps)
         for file, path in ("owners", "owners?history=true"), ("losses", "losses"):
             self.note(file, *cluster.api(path, timeout=20))

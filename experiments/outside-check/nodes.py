@@ -23,10 +23,10 @@ def addresses(names, which, scheme=""):
     return ",".join(f"{scheme}127.0.0.1:{PORTS[name][which]}" for name in names)
 
 
-def wait_for(test, seconds):
+def wait_for(test, seconds, rest=0.5):
     deadline = time.time() + seconds
     while not (result := test()) and time.time() < deadline:
-        time.sleep(0.5)
+        time.sleep(rest)
     return result
 
 
@@ -41,22 +41,26 @@ class Cluster:
         self.token, self.config = os.urandom(32).hex(), folder / "tidewater.conf"
         (folder / "logs").mkdir(parents=True)
         (folder / "token").write_text(self.token)
-        settings = {
+        self.settings = {
             "job": "fleet", "param.window": "10s", "store": "store", "token-file": "token", "lanes": 4, "bins": 128,
             "exchange-lanes": 2, "exchange-bins": 16, "kafka": addresses(BROKERS, 0), "broker-quorum": addresses(BROKERS, 1),
             "api": addresses(COORDINATORS, 0, "http://"), "coordinators": addresses(COORDINATORS, 1),
             "expected-workers": len(WORKERS), "threads": 1, "worker-memory": "700m", "coordinator-memory": "400m",
-            "broker-cores": 2, **settings}
-        lines = [f"{name} = {value}" for name, value in settings.items()]
+            "broker-cores": 2}
+        self.configure(settings)
+        subprocess.run(["gcc", "-shared", "-fPIC", "-O2", "-o", folder / "clock.so", HERE / "clock.c"], check=True)
+        nft_table("marks", "output", [f"ct state new meta skgid {group} ct mark set {group}" for group in GROUPS.values()])
+        for name in NODES:
+            (folder / f"{name}.clock").write_bytes(struct.pack("l", 0))
+
+    def configure(self, settings):
+        self.settings |= settings
+        lines = [f"{name} = {value}" for name, value in self.settings.items()]
         for i, name in enumerate(BROKERS):
             lines += [f"[{name}]", f"broker-id = {i}"]
         for name in COORDINATORS:
             lines += [f"[{name}]", f"api-port = {PORTS[name][0]}", f"link-port = {PORTS[name][1]}"]
         self.config.write_text("\n".join(lines) + "\n")
-        subprocess.run(["gcc", "-shared", "-fPIC", "-O2", "-o", folder / "clock.so", HERE / "clock.c"], check=True)
-        nft_table("marks", "output", [f"ct state new meta skgid {group} ct mark set {group}" for group in GROUPS.values()])
-        for name in NODES:
-            (folder / f"{name}.clock").write_bytes(struct.pack("l", 0))
 
     def start(self, *names):
         for name in names:
@@ -94,9 +98,9 @@ class Cluster:
         yield
         subprocess.run(["nft", "delete", "table", "ip", name], check=True)
 
-    def command(self, *words):
+    def command(self, *words, timeout=None):
         return subprocess.run([self.release / "bin/tidewater", *words, "--config", self.config],
-                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=timeout)
 
     def api(self, path, method="GET", timeout=3):
         """The first answer of any coordinator, or None if it was refused or nobody answered."""
