@@ -1,5 +1,6 @@
 import module java.base;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 
 /// `DoctorVerdict FOLDER [PATTERN]` tests `Verdict`, on a record in which input was lost. Each corruption
@@ -46,6 +47,31 @@ class DoctorVerdict {
                 run -> Doctor.find(run.moves(), "state", "COMPLETED").put("state", "PENDING"));
         aroundLosses();
         whatStands();
+        var record = Verdict.Record.read(folder);
+        if (!record.layouts().isEmpty() && !record.savepoints().isEmpty()) acrossLayouts();
+    }
+
+    void acrossLayouts() throws IOException {
+        expect(Check.Claim.SAVED_ONCE, "a success with no offset, for an input in no partition", run -> run.sent().add(
+                new Row(Row.INPUT, 0, -1, -1, run.sent().getLast().seenUs(), new byte[] {1}, new byte[] {2}, null, false)));
+        expect(Check.Claim.SAVEPOINT_EXACT, "an item missing from a savepoint",
+                run -> run.savepoints().getFirst().withArrayProperty("items").remove(0));
+        expect(Check.Claim.SAVEPOINT_EXACT, "a savepoint of another time", run -> delay(run.savepoints().getFirst(), "timeMs"));
+        expect(Check.Claim.ONE_OWNER, "a layout that sends before its time", run -> delay(run.layouts().getFirst(), "fromMs"));
+        expect(Check.Claim.EQUALS_REFERENCE, "a former layout's last score missing", run -> run.log().remove(beforeTakeover(run)));
+        expect(Check.Claim.EQUALS_REFERENCE, "a former layout's last score repeated", run -> run.log().add(beforeTakeover(run)));
+        expect(Check.Claim.ONE_OWNER, "a former layout that sends after its successor",
+                run -> run.log().add(run.log().remove(run.log().indexOf(beforeTakeover(run)))));
+    }
+
+    static void delay(JsonNode json, String field) {
+        ((ObjectNode) json).put(field, Check.number(json, field) + 1000);
+    }
+
+    static Row beforeTakeover(Verdict.Record run) {
+        long fromMs = Check.number(run.layouts().getLast(), "fromMs");
+        return run.log().reversed().stream()
+                .filter(row -> row.topic().equals(Row.SCORES) && Check.Position.of(row).timeMs() < fromMs).findFirst().orElseThrow();
     }
 
     /// The checker may go only by what a consumer has: the sinks and the counts.

@@ -1,5 +1,5 @@
 """What an operator does to the job while all-faults.py strikes: savepoints, restores and resizes."""
-import json, subprocess, time
+import json, re, subprocess, time
 
 from aimed import PATIENCE, until
 from nodes import BROKERS, COORDINATORS, WORKERS, addresses, wait_for
@@ -78,10 +78,10 @@ def resize(run, lanes, bins):
 
 
 def takeover_ms():
+    """The job's record has that time for each stage, and the fleet job's stages all have the same."""
     records = subprocess.run(["kcat", "-Cqe", "-b", addresses(BROKERS, 0), "-t", "fleet.job"], capture_output=True)
-    if not records.returncode:
-        resizing = json.loads(records.stdout.splitlines()[-1])["spec"]["restoration"]["inheritance"]["resizing"]
-        (time_ms,) = set(resizing["takeover"]["timesMs"].values())
+    if not records.returncode and (found := re.findall(rb'"timesMs":({.*?})', records.stdout)):
+        (time_ms,) = set(json.loads(found[-1]).values())
         return time_ms
 
 
