@@ -77,9 +77,8 @@ final class Verdict {
         }
         standing.addAll(standing(layouts.getLast()));
 
-        boolean declared = run.job.get("partitioning").asText().equals("java");
-        Predicate<Row> refused = row -> declared && Check.misplaced(row, LastingClients.LANES);
         var timed = new Times(input, run.sent, run.live, standing, check).date(events);
+        Predicate<Row> refused = refused(timed);
         var model = new Model(timed, LastingClients.LANES, refused, new Versions(List.of(), timed, LastingClients.LANES));
         events.stream().filter(refused).forEach(row -> model.rejects.add(row.content()));
         events.stream().filter(row -> Check.misplaced(row, LastingClients.LANES)).forEach(_ -> check.count("inputs misplaced"));
@@ -89,6 +88,20 @@ final class Verdict {
         layouts.getLast().forEach(this::sender);
         check.moves(run.moves, this::forgotten);
         check.releases(run.moves, run.handovers, this::doubtMs, this::planless);
+    }
+
+    /// Java's partitioner rejects misplaced records, until a resize adds lanes.
+    private Predicate<Row> refused(List<Row> timed) {
+        if (!run.job.get("partitioning").asText().equals("java")) return _ -> false;
+        long untilMs = run.layouts.stream().filter(each -> Check.number(each, "lanes") > LastingClients.LANES)
+                .mapToLong(each -> Check.number(each, "fromMs")).min().orElse(Long.MAX_VALUE);
+        var reachedMs = new HashMap<Integer, Long>();
+        var places = new HashSet<Row.Place>();
+        for (Row row : timed) {
+            long timeMs = reachedMs.merge(row.partition(), row.timestampMs(), Math::max);
+            if (timeMs < untilMs && Check.misplaced(row, LastingClients.LANES)) places.add(row.place());
+        }
+        return row -> places.contains(row.place());
     }
 
     /// Each restore and resize begins a layout, which has the output from its time on. No earlier one sends after it.
