@@ -109,13 +109,20 @@ final class Verdict {
         var layouts = Stream.<List<Row>>generate(ArrayList::new).limit(run.layouts.size() + 1).toList();
         var latest = new HashMap<String, Integer>();
         for (Row row : output) {
-            long timeMs = Check.Position.of(row).timeMs();
-            int layout = (int) run.layouts.stream().filter(each -> Check.number(each, "fromMs") <= timeMs).count();
+            var at = Check.Position.of(row);
+            // A record with no key is rejected at once, at its lane's time. A new layout's lanes begin a millisecond early.
+            int next = layoutAt(at.timeMs() + 1);
+            boolean early = !row.hasGoodKey() && (at.ordinal() == 0 || latest.getOrDefault(row.log(), 0) == next);
+            int layout = early ? next : layoutAt(at.timeMs());
             if (latest.merge(row.log(), layout, Math::max) > layout) check.fail(Check.Claim.ONE_OWNER, "a former layout sent " + row);
             layouts.get(layout).add(row);
             check.count("outputs of layout " + layout);
         }
         return layouts;
+    }
+
+    private int layoutAt(long timeMs) {
+        return (int) run.layouts.stream().filter(each -> Check.number(each, "fromMs") <= timeMs).count();
     }
 
     /// `dump` prints a fleet's number as a signed one.
