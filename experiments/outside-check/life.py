@@ -48,6 +48,7 @@ def restore(run):
             run.say(f"the restore was killed after {killed.timeout:.1f} s")
             done = cluster.command("create", "--from", place)
         run.say("create --from:", done.stdout.strip())
+        done.check_returncode()
         run.note("layouts", {"fromMs": saved_ms, "lanes": run.lanes})
         run.plans.clear()
         cluster.start(*COORDINATORS, *WORKERS)
