@@ -54,6 +54,8 @@ class DoctorVerdict {
     void acrossLayouts() throws IOException {
         expect(Check.Claim.SAVED_ONCE, "a success with no offset, for an input in no partition", run -> run.sent().add(
                 new Row(Row.INPUT, 0, -1, -1, run.sent().getLast().seenUs(), new byte[] {1}, new byte[] {2}, null, false)));
+        expect(Check.Claim.SAVED_ONCE, "a source that has gained a partition", run -> run.log().add(
+                new Row(Row.INPUT, LastingClients.LANES, 0, 0, 0, null, null, null, true)));
         expect(Check.Claim.SAVEPOINT_EXACT, "an item missing from a savepoint",
                 run -> run.savepoints().getFirst().withArrayProperty("items").remove(0));
         expect(Check.Claim.SAVEPOINT_EXACT, "a savepoint of another time", run -> delay(run.savepoints().getFirst(), "timeMs"));

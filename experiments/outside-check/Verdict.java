@@ -65,6 +65,8 @@ final class Verdict {
         run.log.addAll(0, trimmedInput());
         var input = run.log.stream().filter(row -> row.topic().equals(Row.INPUT)).toList();
         var events = input.stream().filter(row -> !row.control() && row.header() == null).toList();
+        run.log.stream().filter(row -> row.partition() >= LastingClients.LANES).map(Row::log).distinct()
+                .forEach(log -> check.fail(Check.Claim.SAVED_ONCE, "a partition was added under the clients: " + log));
         acknowledgements(events);
         live();
         losses();
@@ -90,16 +92,16 @@ final class Verdict {
         check.releases(run.moves, run.handovers, this::doubtMs, this::planless);
     }
 
-    /// Java's partitioner rejects misplaced records, until a resize adds lanes.
+    /// Java's partitioner rejects misplaced records, except while the source has more lanes than partitions.
     private Predicate<Row> refused(List<Row> timed) {
         if (!run.job.get("partitioning").asText().equals("java")) return _ -> false;
-        long untilMs = run.layouts.stream().filter(each -> Check.number(each, "lanes") > LastingClients.LANES)
-                .mapToLong(each -> Check.number(each, "fromMs")).min().orElse(Long.MAX_VALUE);
         var reachedMs = new HashMap<Integer, Long>();
         var places = new HashSet<Row.Place>();
         for (Row row : timed) {
             long timeMs = reachedMs.merge(row.partition(), row.timestampMs(), Math::max);
-            if (timeMs < untilMs && Check.misplaced(row, LastingClients.LANES)) places.add(row.place());
+            int layout = layoutAt(timeMs);
+            boolean widened = layout > 0 && Check.number(run.layouts.get(layout - 1), "lanes") > LastingClients.LANES;
+            if (!widened && Check.misplaced(row, LastingClients.LANES)) places.add(row.place());
         }
         return row -> places.contains(row.place());
     }
@@ -196,7 +198,7 @@ final class Verdict {
         }
         // Workers go on appending control records to the source after the consumer has ended.
         var ends = run.live.stream().collect(Collectors.toMap(Row::log, Row::offset, (_, later) -> later));
-        unseen.values().removeIf(row -> row.topic().equals(Row.INPUT) && row.control() && row.offset() > ends.get(row.log()));
+        unseen.values().removeIf(row -> row.topic().equals(Row.INPUT) && row.control() && row.offset() > ends.getOrDefault(row.log(), Long.MAX_VALUE));
         unseen.values().forEach(row -> check.fail(Check.Claim.LIVE_EQUALS_LOG, "the consumer never got " + row));
     }
 

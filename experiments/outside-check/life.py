@@ -28,7 +28,7 @@ def save(run, final=False):
 
     saved_ms = outlast(run, "a savepoint", whole)["timeMs"]
     dump = subprocess.run([run.cluster.release / "bin/tidewater", "savepoint", "dump", place], stdout=subprocess.PIPE, check=True)
-    items = (item for item in map(json.loads, dump.stdout.splitlines()) if item.get("state") != "codebooks")
+    items = (json.loads(line) for line in dump.stdout.splitlines() if b'"codebooks"' not in line)
     fields = "operator", "key", "startMs", "closingMs"
     run.note("savepoints", {"timeMs": saved_ms, "items": [
         " ".join(str(item.get(field)) for field in (fields if item["kind"] == "window" else (*fields[:2], "value"))) for item in items]})
@@ -36,11 +36,11 @@ def save(run, final=False):
 
 
 def restore(run):
-    """Replaces the job by one with other bins. The first attempt is killed, and the workers keep their old disks."""
+    """Replaces the job by one with other bins, and with the first lanes. The first attempt is killed, and the workers keep their old disks."""
     cluster, (place, saved_ms) = run.cluster, save(run, final=True)
     with run.holding(*COORDINATORS, *WORKERS, BROKERS[0]):
         run.kill(*COORDINATORS, *WORKERS)
-        run.bins += 32
+        run.lanes, run.bins = 4, run.bins + 32
         cluster.configure({"store": f"store-{saved_ms}", "lanes": run.lanes, "bins": run.bins})
         try:
             done = cluster.command("create", "--from", place, timeout=run.random("restore").uniform(2, 8))
