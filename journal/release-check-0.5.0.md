@@ -1,7 +1,7 @@
 # The outside check of 0.5.0
 
-**The check was not repeated on the release's last commit.** A model that wrote none of the product's code made four runs of [all-faults.py](../experiments/outside-check/README.md) on earlier commits.
-Only two reached a verdict, both with `any`. Neither had an unexplained loss or a wrong answer. Each run had four cores of a busy machine, and none was repeated.
+**The check was not repeated on the release's last commit.** A model that wrote none of the product's code made five runs of [all-faults.py](../experiments/outside-check/README.md) on earlier commits.
+Only two left a verdict on their output, both with `any`. Neither had an unexplained loss or a wrong answer. Each run had four cores of a busy machine, and none was repeated. Their records are gone.
 
 | Seed | Commit | Partitioning | Beside crashes, wrong clocks and moves | Inputs | Outputs | Result |
 |---|---|---|---|--:|--:|---|
@@ -9,6 +9,7 @@ Only two reached a verdict, both with `any`. Neither had an unexplained loss or 
 | 96002 | 369a91ea | java | A savepoint, a restore and a resize | | | Unjudged. All three ended, but the script then misread the job's record. |
 | 96003 | 369a91ea | any | A restore, a resize to 224 bins, slow nodes, old disks and librdkafka | 728,769 | 1,138,898 | It failed `ONE_OWNER` eight times. The same record passed once the checker was changed. |
 | 96004 | ff291b0d | java | A savepoint and a restore | | | Unjudged. The restore was refused, because only two of three brokers were up. |
+| 97001 | Not noted | java | A final savepoint, among other steps | | | **Failed.** The final savepoint did not end in time on saturated cores. |
 
 | Promise | What was seen |
 |---|---|
@@ -29,5 +30,5 @@ Nobody else has read that change. A consumer that tells the two jobs apart by th
 **The missing broker of 96004 was not traced.** Broker 2 had been slow and eight days behind, and broker 0 seven seconds behind. The restore gave up over a minute after those faults had ended, and no broker was killed meanwhile.
 That may be [clocks-2](bugs/clocks-2.md). The script wrongly went on to start nodes, and now stops there.
 
-**Not checked.** `DoctorVerdict` was not run, so its seven new corruptions are untried, and nothing yet shows that the new checks catch planted faults.
-No run added lanes, lost a log after a resize, or judged a savepoint that is not final. `resize-promises` was not run. The script's README lists what it never reaches.
+**Not checked.** `DoctorVerdict` was not run, so its eight new corruptions are untried, and nothing yet shows that the new checks catch planted faults.
+No judged run added lanes, lost a log after a resize, or had a savepoint that is not final. `resize-promises` was not run. The script's README lists what it never reaches.
