@@ -20,3 +20,22 @@ The command was `bench P1,T1-long --seconds 10 --extra-warm-up 10`, with a new s
 
 **What it shows.** The whole is 1.36 times as fast. In the harness only [the end of the survey of shared values](shared-values.md) gained anything, so the gain is probably all its own,
 and it may hide smaller costs. Windows still broke promise 4 in two runs of three. The fleet job declares Java's partitioner here, so the wait of the default placement is in no figure.
+
+## Each change by itself
+
+This table collects the entries' own figures, which come from a busy machine. Where no cost shows, a few percent could still hide in the noise.
+
+| Change | For each event | Other costs |
+|---|---|---|
+| [Restore points](restore-points.md#cost) | Nothing is added. | They took 12 of 467 profile samples in the coordinators, in one run with 131,072 bins. |
+| [Going back](going-back.md#cost) | No cost shows. | State drops the effects of lost input. |
+| [Declared partitioning](declared-partitioning.md#what-it-costs) | No cost shows with Java's partitioner. | The default waits for the frontier. That entry did not time the wait. |
+| [Declared bridge time](declared-bridge-time.md#cost) | Own timestamps take 4 to 25% more CPU. | A backlog is fetched twice, and output waits for the lateness. |
+| [One edition](one-edition.md#cost) | No cost shows for JSON, and Avro state is read faster. | Some jobs of 0.1.0 have to stop for `migrate`. |
+| [Parking](parking.md#what-it-costs) | No cost shows. | A loop is parked after 37 to 43 s, where it was rejected after 10 s. |
+| [Holes and refused transactions](holes.md#cost) | They add 10 to 44 ns in batches of one record. No cost shows from ten on. | A lane stops at a transaction on a faulty Kafka. |
+| [Proving an end](proving-an-end.md#cost) | Nothing is added. | A proof takes 300 ms while a replica that is catching up cannot be reached. |
+| [Shared values](shared-values.md#what-it-costs) | The fleet job's event is about 40% cheaper. A guarded array takes 240 to 470 ns. | An event whose reader changes an emitted value took ten times as long, in one run. |
+| [Consent to upgrades](upgrade-consent.md) | Nothing is added. | Some upgrades need a flag. |
+| [The check of timestamps](wrong-clocks.md#cost) | No cost shows. | The first event after five seconds of silence waits for an append and two fetches, which was not timed. |
+| [A window's grace](grace.md) | It was not timed. | The rule runs once for each window that opens. |

@@ -26,6 +26,10 @@ does not help, since a successor has to send it, and the fence is forgotten too.
 **A clock that is off by more than the producers' expiry** ([expiry-1](bugs/expiry-1.md)), and **a first batch that a new partition refuses** ([lanes-1](bugs/lanes-1.md)). Both happen between a producer and a broker.
 The log then equals one in which the producer had sent the record twice, or not at all.
 
+**The rest of [K2-9](bugs/K2-9.md), output that somebody else deletes after a kill.** Two runs that had sent different last batches then leave the same ledgers, store and sinks. Whatever is sent next is a repeat in one, or leaves a gap in the other.
+
+**Most clocks wrong together.** One right clock among wrong ones gives the same readings as one wrong clock among right ones.
+
 ## Information that is gone
 
 **What Kafka's own cleaner removes by a wrong clock.** Tidewater turns that cleaner off where it owns the retention. A bridged topic has other readers and is not ours to change, and a compacted sink exists to be compacted.
@@ -34,7 +38,7 @@ A second reading found that the manual said "one wrong clock deletes nothing" wi
 **A bridged record's time of arrival,** once Kafka has [lost its copy](bridge-time-remainders.md#a-lost-copy).
 
 **[K2-6](bugs/K2-6.md) and K1-25, a file that goes bad.** Bytes can go bad just after any check, so no order of checking and trimming is safe once all other copies go too. Keeping all input for ever
-is a further copy, and `input-retention` can ask for it.
+is a further copy, and `input-retention` can ask for it. A store that keeps an acknowledged file only in memory for longer than a restore point's interval (the rest of [K2-12](bugs/K2-12.md)) is the same case, since reading the file back does not show that.
 
 **[K2-8](bugs/K2-8.md) and [tools-2](bugs/tools-2.md), beyond the oldest restore point.** Old output follows from state and input that have been deleted on purpose. A clone that starts first
 looks like the original after a restart, so it must be allowed to delete old points too. Any bound on storage is a bound on both.

@@ -227,3 +227,12 @@ A reader who had written none of these went by their diffs.
 
 We suspected that a reading which is a second old would teach the budget its own harm. With harm above an eighth of full speed, it did not: the pace settled between 6% and 21%.
 By the code, harm that begins just above the slowest pace could still be learned so. We did not run that case.
+
+## Annexes, and losses around a resize
+
+A model that had written none of these changes went by their diffs.
+
+| Check | Verdict |
+|---|---|
+| `Verdict` gives a new layout the keyless rejects of the millisecond before its time | As strict. Such a reject must have ordinal 0 or follow that layout's output. Each record still belongs to one layout, and is compared with the model. |
+| `Verdict` lets misplaced records count while a source has more lanes than partitions | As strict, under a new rule. It demands the count then, and the reject at all other times. It also fails if any partition was added. |

@@ -12,3 +12,5 @@
 - **Cause.** The mapper no longer checked for trailing text, and the sink had its own list of refusals.
 - **Fix.** The commit's code is undone, so [wake-1](wake-1.md), [wake-2](wake-2.md) and [wake-3](wake-3.md) are open again. The finder saw none of the four on the code that is back.
 - **Test.** `CustomDeserializerTest.aStringThatItHasParsedLosesNoTrailingText` guards bow-1. It was not run on that commit, and the other three have no test.
+
+The three have since been ended in other ways, as their files say.

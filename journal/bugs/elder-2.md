@@ -5,3 +5,5 @@
 - **Cause.** The merge held the lane's own partition behind the fast record, and a key's next record overtook in an added partition.
 - **Fix.** The commit's code is undone, so [feeds-4](feeds-4.md) is open again.
 - **Test.** `GrownTopicTest.norInOneThatHasGrownFurther` failed with that commit.
+
+A migration has since ended feeds-4.

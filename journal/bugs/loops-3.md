@@ -8,3 +8,5 @@
   The loop is stopped there, and what it leaves may hold the wait up a second time. So after such a stop every sleep in that process is crowded, and one more process decides.
 - **Cost.** The polling case of feeds-3 and the time-limit case of K1-12 are open again.
 - **Test.** `GuardTest.aLoopOnTheCallsOwnThreadCostsNoProcess`, `aLoopBesideAWaitIsStoppedAndReportsNeither` and `aWaitProvesNothingAfterALoopThatRanAloneWasStopped`, and `NeedlessRestartsTest.aLoopIsStoppedAndRejectedInEveryFormat`
+
+[Parking](../parking.md) has since ended both cases.

@@ -8,3 +8,5 @@
 - **Cost.** About 200 bytes of heap for each such record, outside the budgets, for up to 100,000 in a scan.
 - **What is left** needs the owner to have ended: a second copy with another time, as in [K2-49](K2-49.md), or a bin that changes hands again before the exchange has passed those records.
 - **Test.** `AcceptedLossTest.aLaterStageCountsOnceWhatIsCopiedAgain`. The script passes, also with the workers killed.
+
+**Ended in 0.5.0** by [going back](../going-back.md). Later stages go back too, and pass over what was sent after the seal. `WaitingRecords` is gone.

@@ -6,3 +6,5 @@
 - **Fix.** `WaitedCells` keeps up to 8 MiB of what one call has waited for. A call that reads more than that again and again can still be rejected only because its state is cold.
 - **Cost.** Up to 8 MiB of each writer's heap, during such a call.
 - **Test.** `LargeInputsTest.aCallWaitsForEachColdCellOnlyOnce`
+
+**Ended in 0.5.0** by [parking](../parking.md). A call that takes too long parks its bin, and its input is not rejected.

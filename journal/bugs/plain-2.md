@@ -8,3 +8,5 @@
 - **Thought through, and not built.** Rejecting a put that loses a field loses a cache's good input. Holding the job until a version decides stops one that is right, after the format has risen and with no way back. Holding back rules 4 denies it every other fix.
 - **Cost.** K1-9 is open again for state. A job with such a field has a problem in `status` until it is upgraded. State that an unreleased build of 0.4.0 changed over cannot be read.
 - **Tests.** In `FirstEditionTest`, `aPrivateCacheDoesNotGoStale`, `aHashedSetComesBackInTheOrderThatItDid`, `soDoesOneFromASource` and `aMapStillComesBackSorted` failed before the fix. `aFieldThatIsResetIsNamedUntilAnUpgradeSaysWhatItIs` and `ResetFieldsTest` check the problem.
+
+[A migration](../one-edition.md) has since ended K1-9, and the first edition is gone.

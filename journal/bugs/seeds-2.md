@@ -7,3 +7,5 @@
 - **What is left.** That stops at a version which no checkpoint names, since a bin that knew a later one would ignore its record. It takes two upgrades between two bins' checkpoints, and a loss.
 - **Cost.** None.
 - **Test.** `FootingTest`.
+
+**Ended in 0.5.0.** [The rollback announces each lost version](../lost-upgrades.md), whether or not a checkpoint names it (`LostVersionsTest`).

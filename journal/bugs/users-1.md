@@ -9,3 +9,5 @@
   A fast record with fewer than three after it is still believed.
 - **Cost.** History whose records are over a second apart is fetched twice. `Witnesses` no longer fetches a partition's end again for each of its last 500 records.
 - **Tests.** `FerryTest.aRecordFromAFastClockMakesNoOtherLateWhenItIsReadAfterAnOutage` and `aFewLateRecordsOutvoteNoOther`.
+
+**Ended in 0.5.0** by [declared time](../declared-bridge-time.md). `Dating` is gone, and no record is judged by its neighbours.

@@ -7,3 +7,5 @@
 - **What is left.** An odd record that is read before any follows it is believed, so the next 20 s of records take its time.
 - **Cost.** Such a source holds its timers for as long as it writes those records.
 - **Tests.** `FerryTest.aMirrorDoesNotLeapWhileItsRecordsAreOlderThanAnOddOne` and `norWhileTheyAreStampedInWholeMinutes`.
+
+**Ended in 0.5.0** by [declared time](../declared-bridge-time.md). `Dating` is gone, and no record is judged by its neighbours.
