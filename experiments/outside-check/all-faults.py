@@ -103,9 +103,11 @@ class Run:
         """No crash or wrong clock begins meanwhile. Bins go on moving."""
         self.say("calm begins")
         self.calmed = True
-        yield
-        self.calmed = False
-        self.say("calm ends")
+        try:
+            yield
+        finally:
+            self.calmed = False
+            self.say("calm ends")
 
     def waited_for(self, test):
         return wait_for(lambda: self.over.is_set() or test(), PATIENCE)

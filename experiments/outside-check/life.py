@@ -56,7 +56,10 @@ def restore(run):
 
 
 def resize(run, lanes, bins):
-    """Kills a worker or the leader as soon as the takeover is seen to be decided."""
+    """Kills a worker or the leader as soon as the takeover is seen to be decided.
+
+    One that is late fails the run. It is cancelled, since the checker would know nothing of a later takeover.
+    """
     cluster, rng, states = run.cluster, run.random(f"resize {lanes} {bins}"), [None]
 
     def reached(*wanted):
@@ -69,7 +72,17 @@ def resize(run, lanes, bins):
             cluster.api(f"resize?lanes={lanes}&bins={bins}", "POST")
         return state in wanted
 
-    outlast(run, "a resize to be decided", lambda: reached("DECIDED", "DONE"))
+    def cancelled():
+        cluster.api("resize/cancel", "POST")
+        state = (cluster.api("resize") or {}).get("state")
+        return state in ("FAILED", "DECIDED", "DONE") and state
+
+    try:
+        outlast(run, "a resize to be decided", lambda: reached("DECIDED", "DONE"))
+    except TimeoutError as late:
+        if until("a resize to be cancelled", cancelled) == "FAILED":
+            raise
+        run.problems.append(str(late))
     run.plans.clear()
     run.aside(run.try_crash, rng, "kill", rng.choice(["worker", "leader"]))
     outlast(run, "a resize to end", lambda: reached("DONE"))
