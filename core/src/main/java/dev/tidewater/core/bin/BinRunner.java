@@ -537,6 +537,9 @@ public final class BinRunner {
     public void setRewinds(Rewinds accepted) {
         rewinds = accepted;
         hasLosses = !accepted.equals(Rewinds.NONE);
+        if (accepted.hasRemadeForKept()) {
+            splice.heedLoss(accepted.reusedFrom(splice.former().index()));
+        }
     }
 
     public Rewinds rewinds() {
@@ -596,6 +599,7 @@ public final class BinRunner {
         long ownMs = rulesAt(stampMs) >= Rules.FOURTH ? stampMs : 0;
         if (isKeyless(record.key())
                 || isAtHome(record)
+                || (isResized && isAnotherLanes(record))
                 || strays.areRejectedAt(record.offset(), stampMs)
                 || (isForeignCopy(record) && rejectsForeignCopy(record, Math.max(Rules.FOURTH, rulesAt(stampMs))))) {
             return true;

@@ -249,9 +249,13 @@ final class Committer {
 
     private void emit(Bin bin, int hash) {
         output.offset = offset;
-        if (!splice.isSilentAt(output.timeMs) || stage.channels().get(output.channel) instanceof Channel.Exchange) {
+        if (!splice.isSilentAt(output.timeMs) || isNeverSilent(stage.channels().get(output.channel))) {
             bin.produce(output, hash);
         }
+    }
+
+    private boolean isNeverSilent(Channel channel) {
+        return channel instanceof Channel.Exchange || (channel instanceof Channel.Forward && splice.forwardsAll());
     }
 
     /// Digests are stored, so a job that began in the first format keeps its own, which cover only values.

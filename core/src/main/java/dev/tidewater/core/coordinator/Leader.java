@@ -205,7 +205,7 @@ public final class Leader {
                 this::recordStop,
                 context.log(),
                 clock);
-        resizes = new Resizes(context, lanes.values(), savepoints, delays, this::recordStop);
+        resizes = new Resizes(context, lanes.values(), savepoints, delays, losses::recordStop);
         succeeding = new Succeeding(context, lanes.values(), savepoints, this::status);
         formatRaiser = new FormatRaiser(ledger, lanes.values(), roster, clock);
         upgrader.announce();
@@ -559,7 +559,7 @@ public final class Leader {
     }
 
     private boolean recordStop(long timeMs) {
-        return losses.recordStop(timeMs);
+        return losses.recordStop(new Logbook.Stopped(timeMs, null));
     }
 
     Savepoints savepoints() {

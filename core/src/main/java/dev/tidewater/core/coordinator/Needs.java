@@ -20,6 +20,8 @@ import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.resize.Resizing;
+import dev.tidewater.core.resize.Splice;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.Retained;
 import java.util.HashMap;
@@ -51,10 +53,8 @@ public final class Needs {
         if (!isKnown(lane)) {
             return null;
         }
-        NeededInput needed = input.computeIfAbsent(lane, _ -> new NeededInput());
-        long inputFrom = Math.min(
-                needed.firstOffset(reader.ledger(), context.clock().nowMs()),
-                leastOfPoints(lane, Checkpoint::firstRead));
+        long inputFrom =
+                Math.min(firstNeeded(lane), Math.min(leastOfPoints(lane, Checkpoint::firstRead), lentFrom(lane)));
         Saving saving = reader.ledger().saving();
         if (saving != null && saving.order().stops()) {
             // A successor reads from there, though a lane that waits has checkpoints further on.
@@ -74,6 +74,27 @@ public final class Needs {
                         lane,
                         new RecoveryNeeds(
                                 retained, inputFrom, context.points().partsIn(lane), recalled(reader.ledger())));
+    }
+
+    /// The first offset that the lanes which a resize has split off may replay from in a lane's partition.
+    private long lentFrom(LaneId former) {
+        Stage stage = context.layout().stage(former.stage());
+        Resizing resizing = context.layout().resizingOf(stage);
+        if (resizing == null || former.index() >= resizing.formerLanes()) {
+            return Long.MAX_VALUE;
+        }
+        return IntStream.iterate(
+                        former.index(), index -> index < stage.lanes(), index -> index + resizing.formerLanes())
+                .mapToObj(index -> new LaneId(former.stage(), index))
+                .mapToLong(lane -> Math.min(firstNeeded(lane), leastOfPoints(lane, Checkpoint::firstRead)))
+                .filter(offset -> offset < 0)
+                .map(Splice::inPartition)
+                .reduce(Long.MAX_VALUE, Math::min);
+    }
+
+    private long firstNeeded(LaneId lane) {
+        return input.computeIfAbsent(lane, _ -> new NeededInput())
+                .firstOffset(reader(lane).ledger(), context.clock().nowMs());
     }
 
     private static Map<CheckpointId, BinSet> recalled(LaneLedger ledger) {
@@ -192,8 +213,12 @@ public final class Needs {
         return Logbook.setBacksMs(context.ledger().state().acceptances());
     }
 
-    public boolean hasRestorePoint() {
-        return context.points().newestPoint().isPresent();
+    /// Whether a resized job has a restore point, and all of its bins have checkpoints from after its takeover.
+    public boolean standsAlone() {
+        return context.points().newestPoint().isPresent()
+                && context.readers().keySet().stream()
+                        .filter(lane -> context.layout().stage(lane.stage()).kind() != Stage.Kind.BRIDGE)
+                        .noneMatch(lane -> reader(lane).ledger().mayReplayFormerLayout());
     }
 
     public StoreHealth store() {

@@ -35,6 +35,11 @@ public record Footing(
                 .distinct();
     }
 
+    /// The first record of the lane that any of its bins needs.
+    public long firstRead() {
+        return checkpoints().mapToLong(Checkpoint::firstRead).min().orElseThrow();
+    }
+
     /// The bins of each current checkpoint that has files.
     public Map<CheckpointId, BinSet> stored() {
         Map<CheckpointId, BinSet> bins = new LinkedHashMap<>();

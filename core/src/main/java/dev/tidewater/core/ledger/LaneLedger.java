@@ -37,6 +37,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -298,6 +299,11 @@ public final class LaneLedger {
 
     public Splice splice() {
         return splice;
+    }
+
+    /// The other lane in whose partition a replay of this one may begin, if there is one.
+    public Optional<LaneId> borrowedLane() {
+        return Optional.of(splice.former()).filter(former -> !former.equals(lane) && mayReplayFormerLayout());
     }
 
     /// Whether a replay may begin before the lane took over from a former layout.

@@ -167,6 +167,19 @@ public record Rewinds(
         return null;
     }
 
+    /// The first of a partition's offsets that a loss with kept state has left to new records, or [Long#MAX_VALUE].
+    public long reusedFrom(int partition) {
+        return all.stream()
+                .filter(rewind -> rewind.partition() == partition)
+                .mapToLong(Rewind::offset)
+                .reduce(Long.MAX_VALUE, Math::min);
+    }
+
+    /// Whether state has been kept after a loss that had the lane's derived records made again.
+    public boolean hasRemadeForKept() {
+        return rollbacks.stream().anyMatch(each -> each.kept() != null && each.passed() != null);
+    }
+
     /// Whether a partition has gone back to a place between two offsets, or to either. A checkpoint at the later one
     /// may then hold lost input that no replay from the earlier one gives.
     public boolean liesBetween(int partition, long from, long to) {

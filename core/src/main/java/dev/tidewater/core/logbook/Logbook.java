@@ -8,6 +8,7 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.resize.ResizeRun;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -105,10 +106,18 @@ public final class Logbook {
     }
 
     /// The job has stopped at a final savepoint, and may have a successor. No loss in Kafka undoes that.
-    public record Stopped(long timeMs) implements Entry {
+    ///
+    /// @param resize null unless it has stopped for the takeover of this one
+    public record Stopped(
+            long timeMs,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            ResizeRun resize) implements Entry {
+        public static final String NAME = "stopped";
+
         @Override
         public String name() {
-            return "stopped";
+            return NAME;
         }
     }
 

@@ -20,6 +20,7 @@ public final class Splice {
     private final int formerLanes;
     private long end = Long.MIN_VALUE;
     private long firstMs = Long.MIN_VALUE;
+    private boolean forwardsAll;
 
     public Splice(Layout layout, LaneId lane) {
         Resizing resizing = layout.resizingOf(layout.stage(lane.stage()));
@@ -41,6 +42,25 @@ public final class Splice {
             firstMs = takeover.timeMs(lane.stage());
             end = end == Long.MAX_VALUE ? takeover.endFor(lane) : end;
         }
+    }
+
+    /// Takes in a loss in the source after which state was kept. It may have taken the former layout's copies, and
+    /// what has come since is never before the splice.
+    ///
+    /// @param reusedFrom the first offset of the [#former] lane's partition that a new record may have
+    public void heedLoss(long reusedFrom) {
+        end = Math.min(end, reusedFrom);
+        forwardsAll = true;
+    }
+
+    /// Whether the lane also sends the forwards of the times at which it is silent. Their homes drop any repeats.
+    public boolean forwardsAll() {
+        return forwardsAll;
+    }
+
+    /// The lane that had this one's keys.
+    public LaneId former() {
+        return former;
     }
 
     /// Whether the lane has yet to take over.

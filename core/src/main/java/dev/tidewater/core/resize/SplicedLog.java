@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -90,13 +91,20 @@ public final class SplicedLog implements Log {
     private final Log log;
     private final Resizing resizing;
     private final Supplier<@Nullable Takeover> learnt;
+    private final ToLongFunction<LaneId> reusedFrom;
 
     /// Their stages, by lane.
     private final Map<Partition, Stage> sources = new HashMap<>();
 
     private final Map<Partition, Muted> muted = new HashMap<>();
 
-    private SplicedLog(Log log, Layout layout, Resizing resizing, Supplier<@Nullable Takeover> learnt) {
+    private SplicedLog(
+            Log log,
+            Layout layout,
+            Resizing resizing,
+            Supplier<@Nullable Takeover> learnt,
+            ToLongFunction<LaneId> reusedFrom) {
+        this.reusedFrom = reusedFrom;
         this.log = log;
         this.resizing = resizing;
         this.learnt = learnt;
@@ -110,8 +118,16 @@ public final class SplicedLog implements Log {
     ///
     /// @param learnt gives a takeover that has come since the layout was read
     public static Log over(Log log, Layout layout, Supplier<@Nullable Takeover> learnt) {
+        return over(log, layout, learnt, _ -> Long.MAX_VALUE);
+    }
+
+    /// The same for one who reads added lanes from before their splices.
+    ///
+    /// @param reusedFrom see [Splice#heedLoss]
+    public static Log over(
+            Log log, Layout layout, Supplier<@Nullable Takeover> learnt, ToLongFunction<LaneId> reusedFrom) {
         Resizing resizing = layout.spec().resizing();
-        return resizing == null ? log : new SplicedLog(log, layout, resizing, learnt);
+        return resizing == null ? log : new SplicedLog(log, layout, resizing, learnt, reusedFrom);
     }
 
     private @Nullable Takeover takeover() {
@@ -131,11 +147,12 @@ public final class SplicedLog implements Log {
         Stage source = requireNonNull(sources.get(partition));
         LaneId lane = new LaneId(source.index(), partition.index());
         Partition former = source.partition(partition.index() % resizing.formerLanes());
+        long newFrom = reusedFrom.applyAsLong(lane);
         return new SplicedReader(
                 log.read(former, Splice.inPartition(offset), isolation),
                 () -> {
                     Takeover known = takeover();
-                    return known == null ? Long.MAX_VALUE : known.endFor(lane);
+                    return known == null ? Long.MAX_VALUE : Math.min(known.endFor(lane), newFrom);
                 },
                 () -> log.read(partition, 0, isolation, seen));
     }

@@ -107,7 +107,7 @@ public final class Worker implements AutoCloseable {
                 layout,
                 versions,
                 settings,
-                SplicedLog.over(log, layout, () -> takeover),
+                SplicedLog.over(log, layout, () -> takeover, this::formerReusedFrom),
                 state,
                 clock,
                 new Signer(layout.spec()),
@@ -473,5 +473,15 @@ public final class Worker implements AutoCloseable {
         known.values().forEach(LaneWorker::close);
         tables.close();
         lanes.clear();
+    }
+
+    private long formerReusedFrom(LaneId id) {
+        return lanes.stream()
+                .filter(lane -> lane.id.equals(id))
+                .mapToLong(lane -> lane.runner
+                        .rewinds()
+                        .reusedFrom(lane.runner.splice().former().index()))
+                .findAny()
+                .orElseThrow();
     }
 }

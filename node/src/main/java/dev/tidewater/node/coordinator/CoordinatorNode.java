@@ -56,9 +56,14 @@ public final class CoordinatorNode {
         InetSocketAddress address = new InetSocketAddress(config.get(Setting.LISTEN), config.get(Setting.LINK_PORT));
         link = new LinkServer(
                 address, Tls.server(config), Token.of(config), cluster.job().id(), this::deliver);
+        TakeoverGuard guard = new TakeoverGuard(cluster);
         serving = serve(cluster.job());
         ApiServer.start(config, exchange -> serving.api().handle(exchange));
-        new RecordWatch(cluster, this::heed).start();
+        new RecordWatch(cluster, job -> {
+                    heed(job);
+                    guard.check(job);
+                })
+                .start();
     }
 
     private void deliver(String suffix, WorkerMessage message) {
@@ -104,6 +109,8 @@ public final class CoordinatorNode {
             serving = serve(job);
             List.copyOf(running.values()).forEach(this::drop);
             LOG.info("The job now has {}", Sizes.of(job.spec()));
+        } else if (job.remakes(serving.layout().cluster.job())) {
+            restart.now();
         }
     }
 

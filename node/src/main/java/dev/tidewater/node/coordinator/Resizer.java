@@ -176,7 +176,7 @@ final class Resizer implements Runnable {
                 if (tidied.contains(each)
                         || (each == spec.incarnation() && Instant.now().isBefore(expiry))
                         || (each <= spec.incarnation()
-                                && !own.loop.view(leader -> leader.needs().hasRestorePoint()))) {
+                                && !own.loop.view(leader -> leader.needs().standsAlone()))) {
                     continue;
                 }
                 if (each == spec.incarnation()) {

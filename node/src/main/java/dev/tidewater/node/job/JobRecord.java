@@ -187,6 +187,16 @@ public record JobRecord(
         return Optional.ofNullable(successor).map(next -> with(next, null));
     }
 
+    /// Whether it is of the same layout as an earlier record, with topics that were made again since.
+    public boolean remakes(JobRecord earlier) {
+        return suffix().equals(earlier.suffix())
+                && earlier.topics.entrySet().stream()
+                        .anyMatch(was -> !Objects.equals(
+                                was.getValue().id(),
+                                topics.getOrDefault(was.getKey(), was.getValue())
+                                        .id()));
+    }
+
     /// Tells apart what two layouts of one job keep side by side. It is empty until the job is resized.
     public String suffix() {
         return spec.resizing() == null ? "" : "." + spec.incarnation();

@@ -39,15 +39,49 @@ import java.util.stream.Stream;
 public record JobResize(Cluster cluster, Topics topics) {
     /// Makes the successor's topics and first checkpoints, and adds it to the job's record.
     public void divide(ResizeRun run, VersionStore versions, Division.Means means) throws IOException {
-        if (successorIn(run).isPresent()) {
-            return;
+        if (successorIn(run).isEmpty()) {
+            addSuccessor(run, versions, means);
         }
+        try (CheckpointStore store = cluster.openStore()) {
+            new StoredAmendments(store)
+                    .keepSuccessor(successorIn(run).orElseThrow().spec());
+        }
+    }
+
+    /// Makes the successor the job again, if only the store knows of its takeover. Its topics may have to be made anew.
+    /// It then finds by itself what its logs have lost.
+    public void regainTakeover() throws IOException {
+        try (CheckpointStore store = cluster.openStore()) {
+            ResizeRun run = new StoredLogbook(store).findTakeover().orElse(null);
+            if (run == null
+                    || !amend(UnaryOperator.identity())
+                            .suffix()
+                            .equals(cluster.job().suffix())) {
+                return;
+            }
+            JobSpec spec = new StoredAmendments(store)
+                    .findSuccessor(run.incarnation())
+                    .orElseThrow(() -> new IOException("the store lacks the job's new layout"));
+            Map<String, TopicIdentity> identities =
+                    createTopics(new Layout(cluster.layout().graph(), spec));
+            var _ = takeOver(
+                    cluster.job().with(new JobRecord.Incarnation(spec, identities), null),
+                    Objects.requireNonNull(run.takeover()));
+        }
+    }
+
+    private void addSuccessor(ResizeRun run, VersionStore versions, Division.Means means) throws IOException {
         JobRecord job = cluster.job();
         try (CheckpointStore files = cluster.placeOf(run.url());
                 CheckpointStore store = cluster.storeOf("." + run.incarnation())) {
             Savepoint savepoint = Savepoint.open(files);
             JobSpec spec = Successor.of(cluster.layout(), run, savepoint.id(), savepoint.job(), topics::endOffsets);
             Layout layout = new Layout(cluster.layout().graph(), spec);
+            new TopicSetup(topics)
+                    .checkGrowth(sourcesOf(layout).stream()
+                            .filter(source -> job.topics().containsKey(source.name()))
+                            .toList());
+            TopicClaims.checkAdded(topics, layout, addedIn(layout));
             Map<String, TopicIdentity> identities = createTopics(layout);
             JobVersion version = JobVersion.newestOf(savepoint.job().upgrades());
             Division division = new Division(layout.of(version, versions.graph(version)), store, Set.of(), means);
@@ -63,16 +97,16 @@ public record JobResize(Cluster cluster, Topics topics) {
         }
     }
 
+    private List<Topic> addedIn(Layout next) {
+        return next.topics().stream()
+                .filter(topic -> !cluster.job().topics().containsKey(topic.name()))
+                .toList();
+    }
+
     private Map<String, TopicIdentity> createTopics(Layout next) {
         Map<String, TopicIdentity> all = new TreeMap<>(cluster.job().topics());
-        List<Topic> added = next.topics().stream()
-                .filter(topic -> !all.containsKey(topic.name()))
-                .toList();
+        List<Topic> added = addedIn(next);
         TopicSetup setup = new TopicSetup(topics);
-        setup.checkGrowth(sourcesOf(next).stream()
-                .filter(source -> !added.contains(source))
-                .toList());
-        TopicClaims.checkAdded(topics, next, added);
         setup.create(added, cluster.job().durability());
         all.keySet()
                 .removeAll(ownTopicsOf(cluster.layout(), cluster.job().spec().incarnation()));

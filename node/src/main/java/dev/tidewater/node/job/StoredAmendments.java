@@ -1,5 +1,6 @@
 package dev.tidewater.node.job;
 
+import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Migration;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
@@ -32,6 +33,18 @@ public record StoredAmendments(CheckpointStore store) {
 
     Optional<Migrated> findMigration() throws IOException {
         return PackedJson.find(store, FOLDER, MIGRATION, Migrated.class);
+    }
+
+    void keepSuccessor(JobSpec spec) throws IOException {
+        PackedJson.put(store, FOLDER, successorOf(spec.incarnation()), spec);
+    }
+
+    Optional<JobSpec> findSuccessor(int incarnation) throws IOException {
+        return PackedJson.find(store, FOLDER, successorOf(incarnation), JobSpec.class);
+    }
+
+    private static String successorOf(int incarnation) {
+        return "layout-" + incarnation + ".1";
     }
 
     public void keepRetention(String sink, Duration retention) throws IOException {

@@ -4,6 +4,7 @@ import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.LogbookStore;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.node.Retries;
 import dev.tidewater.state.io.SystemClock;
 import dev.tidewater.state.store.CheckpointStore;
@@ -46,6 +47,11 @@ public final class StoredLogbook implements LogbookStore {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /// The resize that has ended this layout. It is as [#readNow].
+    Optional<ResizeRun> findTakeover() {
+        return readEntry(Logbook.Stopped.NAME + SUFFIX).map(entry -> ((Logbook.Stopped) entry).resize());
     }
 
     private Optional<Logbook.Entry> readEntry(String name) {

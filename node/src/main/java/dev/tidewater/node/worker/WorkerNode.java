@@ -86,6 +86,8 @@ public final class WorkerNode {
             Writers running = layouts.get(layout.spec().incarnation());
             if (running == null) {
                 layouts.put(layout.spec().incarnation(), start(layout));
+            } else if (layout.remakes(running.cluster.job())) {
+                host.restart().now();
             } else if (!Objects.equals(
                     running.cluster.job().spec().resizing(), layout.spec().resizing())) {
                 running.cluster.update(layout);

@@ -120,8 +120,10 @@ final class Acceptance {
         return new Remains(context.log(), lookout.points());
     }
 
+    /// A ledger that has lost its lane's takeover first gets that again.
     private boolean isOpen() {
-        return lookout.lanes().stream().allMatch(Lane::isOpen);
+        return lookout.lanes().stream()
+                .allMatch(lane -> lane.isOpen() && !lane.ledger().awaitsTakeover());
     }
 
     private boolean isLocal() {

@@ -17,6 +17,9 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.LaneLogs;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.resize.Resizing;
+import dev.tidewater.core.resize.Splice;
+import dev.tidewater.core.savepoint.LanePlace;
 import dev.tidewater.core.state.CheckpointId;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -128,7 +131,9 @@ final class KeptBasis implements Basis {
                         .allMatch(lane -> isWhole(lane)
                                 || newest(lane)
                                         .checkpoints()
-                                        .allMatch(each -> each.offset() >= point.keepOffset(inputOf(lane))));
+                                        .allMatch(each -> each.offset() >= point.keepOffset(inputOf(lane))))
+                && point.readLanes()
+                        .allMatch(lane -> point.point().footing(lane).firstRead() >= 0 || isWhole(formerOf(lane)));
     }
 
     private boolean hasInputAndFiles() {
@@ -207,6 +212,14 @@ final class KeptBasis implements Basis {
             footing = footing.withCheckpoints(old -> logs.isOwnInput(input) ? lost.fit(old, input) : old)
                     .rewound(input.index(), lost.newFrom(input));
         }
+        if (hasLostBorrowed(lane)) {
+            Partition former = inputOf(formerOf(lane));
+            long newFrom = lost.newFrom(former);
+            footing = footing.withCheckpoints(old -> old.offset() < 0
+                            ? old.with(Math.min(old.offset(), newFrom + Splice.SHIFT), old.sinkOffsets(), null)
+                            : old)
+                    .rewound(former.index(), newFrom);
+        }
         if (forwardsAgain(logs.stage())) {
             Checkpoint forwarder = footing.of(Stage.HOUSEKEEPING_BIN).forwardingFrom(firstForward(lane));
             return footing.with(List.of(new Footing.Start(BinSet.of(Stage.HOUSEKEEPING_BIN), forwarder, forwarder)));
@@ -218,7 +231,16 @@ final class KeptBasis implements Basis {
 
     /// Whether a source's lane needs all of its later copies again.
     private boolean isRemade(LaneId lane) {
-        return isDamaged(lane) || earlyCopiesFrom(lane) != LostInput.NO_EARLY_COPY;
+        return isDamaged(lane) || hasLostBorrowed(lane) || earlyCopiesFrom(lane) != LostInput.NO_EARLY_COPY;
+    }
+
+    /// Whether a lane that a resize has added goes on from before its splice, in a partition that has lost records.
+    private boolean hasLostBorrowed(LaneId lane) {
+        return back == null && newest(lane).firstRead() < 0 && isDamaged(formerOf(lane));
+    }
+
+    private LaneId formerOf(LaneId lane) {
+        return new Splice(layout, lane).former();
     }
 
     private boolean forwardsAgain(Stage stage) {
@@ -228,11 +250,21 @@ final class KeptBasis implements Basis {
     /// No copy is lost of any record that the lane holds before this place.
     private Checkpoint firstForward(LaneId lane) {
         Checkpoint atPoint = back == null ? null : back.point().footing(lane).of(Stage.HOUSEKEEPING_BIN);
+        // An added lane forwards nothing before its splice.
         long first = remains.firstFrom(
-                inputOf(lane), atPoint == null ? layout.spec().startOffset(inputOf(lane)) : atPoint.firstRead());
+                inputOf(lane), Math.max(0, atPoint == null ? firstUnsaved(lane) : atPoint.firstRead()));
         return atPoint != null && atPoint.firstRead() == first
                 ? atPoint
                 : new Checkpoint(CheckpointId.ORIGIN, first, 0, List.of(), List.of());
+    }
+
+    /// The first record whose copy the job's first state may lack.
+    private long firstUnsaved(LaneId lane) {
+        Resizing resizing = layout.resizingOf(stageOf(lane));
+        LanePlace place = resizing == null ? null : resizing.placeFor(lane);
+        return Math.min(
+                place == null ? layout.spec().startOffset(inputOf(lane)) : place.resumeOffset(),
+                newest(lane).rewinds().reusedFrom(lane.index()));
     }
 
     /// In a source, a later copy would make the lost ones look like repeats when they are sent again.
@@ -267,6 +299,9 @@ final class KeptBasis implements Basis {
     }
 
     private long survivedTo(LaneId lane) {
+        if (hasLostBorrowed(lane)) {
+            return survivedTo(formerOf(lane)) + Splice.SHIFT;
+        }
         return isDamaged(lane) ? lost.survivedTo(inputOf(lane)) : remains.end(inputOf(lane));
     }
 

@@ -11,7 +11,6 @@ import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Loss;
 import dev.tidewater.core.model.LaneLogs;
 import dev.tidewater.core.model.Layout;
-import dev.tidewater.core.model.Stage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -61,7 +60,7 @@ final class Lookout {
 
     private final List<CompletableFuture<?>> recording = new ArrayList<>();
     private boolean hasLookedAtAll;
-    private boolean standsAlone;
+    private boolean hasTakenOver;
     private int turn;
     private int judgedHoles;
     /// The most acceptances that any evidence has counted. A restore may have taken some of them from the logbook.
@@ -164,6 +163,7 @@ final class Lookout {
             if (logbook.begun() != null
                     || hasLostStop()
                     || lost.contains(layout.clusterLedger())
+                    || borrowedBy(lane).anyMatch(lost::contains)
                     || lost.stream().anyMatch(new LaneLogs(layout, lane.id())::isHaltedBy)) {
                 held.add(lane);
                 lane.setHold(Lane.Hold.HALTED);
@@ -194,7 +194,7 @@ final class Lookout {
         pages.advance();
         if (held.isEmpty()) {
             hasLookedAtAll = true;
-            if (standsAlone()) {
+            if (hasTakenOver()) {
                 points.advance();
             }
         } else {
@@ -208,13 +208,11 @@ final class Lookout {
         return worked;
     }
 
-    /// A resized job cannot make its former layout's copies again, so it has no restore point from before its takeover.
-    private boolean standsAlone() {
-        standsAlone = standsAlone
-                || lanes.stream()
-                        .noneMatch(lane -> layout.stage(lane.id().stage()).kind() != Stage.Kind.BRIDGE
-                                && lane.ledger().mayReplayFormerLayout());
-        return standsAlone;
+    /// A resized job cannot make its former layout's copies again, so it takes no seal before its takeover.
+    private boolean hasTakenOver() {
+        hasTakenOver =
+                hasTakenOver || lanes.stream().noneMatch(lane -> lane.ledger().awaitsTakeover());
+        return hasTakenOver;
     }
 
     /// Those that this coordinator has met, as it read the ledgers.
@@ -298,7 +296,13 @@ final class Lookout {
     }
 
     private List<Partition> partitionsOf(Lane lane) {
-        return new LaneLogs(layout, lane.id()).all(context.log());
+        return Stream.concat(new LaneLogs(layout, lane.id()).all(context.log()).stream(), borrowedBy(lane))
+                .toList();
+    }
+
+    private Stream<Partition> borrowedBy(Lane lane) {
+        return lane.ledger().borrowedLane().stream()
+                .map(former -> layout.stage(former.stage()).partition(former.index()));
     }
 
     private List<Partition> allPartitions() {

@@ -288,7 +288,7 @@ public final class Losses {
     /// Answers with every loss that there has been.
     public CompletableFuture<List<Loss>> accept(Recovery recovery) {
         if (ready().logbook().stopped() != null) {
-            throw new RefusedException(RefusedException.Kind.INVALID, STOPPED);
+            throw new RefusedException(RefusedException.Kind.INVALID, whyStopped());
         }
         divergences().forEach(lost -> ready().onLoss(lost, ready().logbook().acceptances()));
         if (ready().logbook().open().isEmpty() && !hasBegun() && !(recovery instanceof Recovery.SetBack)) {
@@ -310,9 +310,9 @@ public final class Losses {
     }
 
     /// Has the store note that the job has stopped for good, and returns whether that is durable.
-    public boolean recordStop(long timeMs) {
+    public boolean recordStop(Logbook.Stopped stop) {
         if (lookout != null && stopWritten == null) {
-            Logbook.Stopped stop = new Logbook.Stopped(timeMs);
+
             lookout.logbook().add(stop);
             stopWritten = context.logbook().write(stop);
         }
@@ -322,6 +322,13 @@ public final class Losses {
     /// Whether the store may know of such a stop, and the cluster's ledger not.
     public boolean mayHaveLostStop() {
         return lookout == null || lookout.hasLostStop();
+    }
+
+    private String whyStopped() {
+        Logbook.Stopped stop = ready().logbook().stopped();
+        return stop != null && stop.resize() != null
+                ? "the job has been resized, and the coordinators are going over to its new layout; try again shortly"
+                : STOPPED;
     }
 
     private boolean hasBegun() {
@@ -348,7 +355,7 @@ public final class Losses {
         }
         return Stream.of(
                         lookout.problems(),
-                        Stream.of(STOPPED).filter(_ -> mayHaveLostStop()),
+                        Stream.of(whyStopped()).filter(_ -> mayHaveLostStop()),
                         Stream.of(
                                         "an acceptance was cut short, so all bins have stopped; give `tidewater accept-loss --yes` with the same options to end it")
                                 .filter(_ -> hasBegun() && command == null),

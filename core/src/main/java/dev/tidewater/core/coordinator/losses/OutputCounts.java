@@ -9,6 +9,7 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.resize.Takeover;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -33,11 +34,16 @@ final class OutputCounts {
         }
         return lanes.stream()
                 .filter(lane -> layout.stage(lane.id().stage()).kind() != Stage.Kind.BRIDGE)
-                .flatMap(lane -> of(layout.stage(lane.id().stage()), lane).stream())
+                .flatMap(lane -> of(layout, lane).stream())
                 .toList();
     }
 
-    private static List<OutputCount> of(Stage stage, Lane lane) {
+    private static List<OutputCount> of(Layout layout, Lane lane) {
+        Stage stage = layout.stage(lane.id().stage());
+        Takeover takeover = lane.ledger().takeover();
+        long fromMs = takeover != null
+                ? takeover.timeMs(stage.index())
+                : layout.spec().startMs() + 1;
         Marks marks = lane.ledger().counts();
         List<Partition> sinks = stage.sinks(lane.id().index());
         List<OutputCount> counts = new ArrayList<>();
@@ -50,7 +56,8 @@ final class OutputCounts {
                         stage.index(),
                         stage.binNumber(lane.id().index(), bin),
                         marks.records(bin, sink),
-                        place == null ? 0 : place.reachedMs()));
+                        place == null ? 0 : place.reachedMs(),
+                        fromMs));
             }
         }
         return counts;

@@ -1,6 +1,5 @@
 package dev.tidewater.core.coordinator.losses;
 
-import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
@@ -8,7 +7,10 @@ import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.resize.Splice;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -97,8 +99,12 @@ record PointBasis(RestorePoint point, Damage damage, Remains remains) implements
         return lost.hasGoneBack()
                 && offset < point.keepOffsets().getOrDefault(lost.partition(), 0L)
                 && readLanes()
-                        .filter(lane -> inputOf(lane).equals(lost.partition()))
-                        .allMatch(lane -> replayedFrom(lane) <= offset);
+                                .flatMap(lane -> replayedFrom(lane).entrySet().stream())
+                                .filter(from -> from.getKey().equals(lost.partition()))
+                                .mapToLong(Map.Entry::getValue)
+                                .min()
+                                .orElse(0)
+                        <= offset;
     }
 
     /// A landmark that has been trimmed away does not count as lost.
@@ -107,19 +113,20 @@ record PointBasis(RestorePoint point, Damage damage, Remains remains) implements
     }
 
     boolean hasInput(LaneId lane) {
-        return remains.firstFrom(inputOf(lane), replayedFrom(lane)) == replayedFrom(lane);
+        return replayedFrom(lane).entrySet().stream()
+                .allMatch(from -> remains.firstFrom(from.getKey(), from.getValue()) == from.getValue());
     }
 
     Stream<LaneId> readLanes() {
         return damage.layout().lanes().stream().filter(lane -> stageOf(lane).kind() != Stage.Kind.BRIDGE);
     }
 
-    private long replayedFrom(LaneId lane) {
-        return point.footing(lane)
-                .checkpoints()
-                .mapToLong(Checkpoint::firstRead)
-                .min()
-                .orElseThrow();
+    /// A lane that a resize has added may begin in another's partition.
+    private Map<Partition, Long> replayedFrom(LaneId lane) {
+        long first = point.footing(lane).firstRead();
+        Map<Partition, Long> offsets = new LinkedHashMap<>(Map.of(inputOf(lane), 0L));
+        offsets.put(inputOf(new Splice(damage.layout(), lane).laneAt(first)), Splice.inPartition(first));
+        return offsets;
     }
 
     private Partition inputOf(LaneId lane) {

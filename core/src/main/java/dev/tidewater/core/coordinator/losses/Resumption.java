@@ -77,7 +77,11 @@ final class Resumption {
         this.versions = new LostVersions(
                 Stream.concat(upgrades.stream(), logbook.upgrades().stream()), presents.values(), presentMs);
         // A replay has to decide again on rejections that ledgers have forgotten, and can do so only after the seal.
-        List<RestorePoint> usable = lookout.points().candidatesAfter(damage.losses()).stream()
+        List<RestorePoint> usable = Stream.concat(
+                        lookout.points().candidatesAfter(damage.losses()).stream(),
+                        JobStart.ofResized(damage, lookout.lanes())
+                                .filter(start -> logbook.descendsFrom(start.id()))
+                                .stream())
                 .filter(each -> lookout.points().hasFirstSeal(each) || !lacksRejectionsSince(each))
                 .toList();
         this.basis = switch (recovery) {

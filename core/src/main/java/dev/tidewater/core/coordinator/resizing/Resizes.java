@@ -12,6 +12,7 @@ import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.load.Delays;
 import dev.tidewater.core.coordinator.savepoints.Savepoints;
+import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
@@ -33,7 +34,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// Hands the job to a successor with other sizes. Each step is recorded in the cluster's ledger before anything acts on
@@ -56,7 +57,7 @@ public final class Resizes {
     private final PausingLanes lanes;
     private final Savepoints savepoints;
     private final Delays delays;
-    private final LongPredicate recordStop;
+    private final Predicate<Logbook.Stopped> recordStop;
 
     private @Nullable Locating locating;
     private long firstStopMs = Long.MAX_VALUE;
@@ -69,7 +70,7 @@ public final class Resizes {
             Collection<Lane> all,
             Savepoints savepoints,
             Delays delays,
-            LongPredicate recordStop) {
+            Predicate<Logbook.Stopped> recordStop) {
         this.context = context;
         this.layout = context.layout();
         this.ledger = context.ledger();
@@ -164,7 +165,8 @@ public final class Resizes {
         return Optional.ofNullable(ledger.state().resize())
                 .filter(_ -> isRecorded())
                 .filter(run -> run.state() != State.DECIDED
-                        || recordStop.test(requireNonNull(run.pause()).wallMs()));
+                        || recordStop.test(
+                                new Logbook.Stopped(requireNonNull(run.pause()).wallMs(), run)));
     }
 
     /// Any `failure` is in words for an operator.

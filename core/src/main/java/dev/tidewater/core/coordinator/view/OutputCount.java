@@ -5,4 +5,5 @@ package dev.tidewater.core.coordinator.view;
 ///
 /// @param bin as in an [dev.tidewater.core.wire.OutputPosition]
 /// @param reachedMs the bin's further output has no earlier logical time, so no earlier record will come to stand
-public record OutputCount(String topic, int partition, int stage, int bin, long count, long reachedMs) {}
+/// @param fromMs records of its stage with earlier times are from before a resize or a restore, and no count is of them
+public record OutputCount(String topic, int partition, int stage, int bin, long count, long reachedMs, long fromMs) {}
