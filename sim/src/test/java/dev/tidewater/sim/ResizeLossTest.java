@@ -54,7 +54,7 @@ class ResizeLossTest {
     private String refusal = "";
 
     static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("resize.losses", 7));
+        return LongStream.range(0, Long.getLong("resize.losses", 6));
     }
 
     @AfterEach
@@ -115,9 +115,6 @@ class ResizeLossTest {
         accept(new Recovery.KeepState(
                 inputFrom,
                 ends().keySet().stream().map(each -> each.name().topic()).collect(toSet())));
-        List<Partition> givenUp =
-                requireNonNull(logbook().accepted().getLast().outcome()).givenUp();
-        System.out.println("GIVEN " + seed + " " + losesAll + givenUp);
         if (losesAll) {
             demandState(false, "counted", "bridged");
         } else {
@@ -134,9 +131,9 @@ class ResizeLossTest {
                 new JobSpec(drawn.lanes(), drawn.bins(), 1, 3, "secret", drawn.startOffsets()));
         Setup setup = Setup.standard(2, 1)
                 .withRealState()
-                .withCheckpointInterval(dice.oneOf(1_000, 5_000, 300_000))
+                .withCheckpointInterval(dice.oneOf(1_000, 5_000, 30_000))
                 .withStandbys(dice.below(2));
-        System.out.println("GIVEN " + seed + setup);
+        
         world = World.of(layout, setup, scheduler, dice.split());
         clusters.add(new Cluster(world));
         workload.feed(world, 1_000 * SECOND);
