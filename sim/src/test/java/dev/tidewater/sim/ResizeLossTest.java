@@ -147,7 +147,7 @@ class ResizeLossTest {
         Resizer resizer = new Resizer(former, clusters::add);
         await(() -> {
             Archivist.doChores(former);
-            ask(former, leader -> leader.resizes().begin(sizes, true));
+            ask(former, leader -> leader.resizes().begin(sizes));
             return resizer.result().isPresent();
         });
         world = clusters.getLast().world();
