@@ -1,228 +1,101 @@
 package dev.tidewater.sim;
 
-import static dev.tidewater.sim.world.Scheduler.MS;
-import static dev.tidewater.sim.world.Scheduler.SECOND;
-import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.api.graph.Rules;
-import dev.tidewater.core.coordinator.Coordinator;
-import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.logbook.Logbook;
-import dev.tidewater.core.model.JobSpec;
-import dev.tidewater.core.model.LaneId;
-import dev.tidewater.core.model.LaneLogs;
-import dev.tidewater.core.model.Layout;
-import dev.tidewater.core.resize.Sizes;
-import dev.tidewater.sim.cluster.Cluster;
-import dev.tidewater.sim.cluster.Node;
-import dev.tidewater.sim.cluster.Resizer;
-import dev.tidewater.sim.cluster.Setup;
-import dev.tidewater.sim.cluster.World;
-import dev.tidewater.sim.fault.Archivist;
-import dev.tidewater.sim.log.SimPartition;
-import dev.tidewater.sim.workload.Counting;
-import dev.tidewater.sim.workload.Editions;
-import dev.tidewater.sim.world.Dice;
-import dev.tidewater.sim.world.Scheduler;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import dev.tidewater.core.resize.ResizeRun;
+import dev.tidewater.sim.ResizeLossScene.Part;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
-import java.util.function.Function;
+import java.util.Optional;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/// Kafka loses records around a resize's takeover, while producers go on. A key's state is the list of its inputs.
+/// Kafka loses records around a resize's takeover.
 @Tag("slow")
 class ResizeLossTest {
-    private final Scheduler scheduler = new Scheduler(null);
-    private final List<Cluster> clusters = new ArrayList<>();
-    private Dice dice;
-    private Counting workload;
-    private World world;
-    private String refusal = "";
+    /// The times of a resize, in order.
+    enum Moment {
+        BEFORE,
+        FOLLOWING,
+        PAUSED,
+        DECIDED,
+        TAKEN_OVER,
+        SEALED,
+        LATER
+    }
+
+    /// Some partitions go back to where they ended at one moment, and do so at another.
+    ///
+    /// @param earlier the factor of the lanes in a resize that comes first, or 0
+    record Accident(int earlier, int factor, Part part, Moment backup, Moment loss, boolean keeps, int checkpointMs) {
+        static Accident of(long seed) {
+            var dice = new dev.tidewater.sim.world.Dice(seed).split().split();
+            Part part = Part.values()[(int) (seed % Part.values().length)];
+            int backup = dice.below(Moment.values().length - 1);
+            int loss = dice.between(Math.max(backup, 1), Moment.values().length - 1);
+            int earlier = dice.chance(0.25) ? dice.between(1, 2) : 0;
+            return new Accident(
+                    earlier,
+                    earlier > 1 ? dice.between(1, 2) : dice.between(part == Part.ANNEX ? 2 : 1, 3),
+                    part,
+                    Moment.values()[backup],
+                    Moment.values()[loss],
+                    dice.chance(0.5),
+                    dice.oneOf(1_000, 5_000, 30_000));
+        }
+    }
 
     static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("resize.losses", 6));
-    }
-
-    @AfterEach
-    void stop() {
-        clusters.forEach(cluster -> cluster.nodes().forEach(Node::kill));
+        return LongStream.range(0, Long.getLong("resize.losses", 8));
     }
 
     @ParameterizedTest
     @MethodSource("seeds")
-    void whatWasDerivedIsMadeAgainBeforeTheFirstPoint(long seed) {
-        start(seed);
-        resize();
-        Layout layout = world.layout();
-        Map<SimPartition, Long> backup = new LinkedHashMap<>();
-        LaneId lane = dice.pick(layout.lanes());
-        backup.put(world.brokers().partition(layout.exchangesFedBy(0).getFirst()), 0L);
-        backup.put(world.brokers().partition(layout.ledger(lane)), 0L);
-        lose(backup);
-        accept(dice.chance(0.5) ? Recovery.GO_BACK : new Recovery.KeepState(Map.of()));
-        demandState(true, "counted", "regrouped", "bridged");
+    void theJobGoesOnAfterAnyLoss(long seed) {
+        run(seed, Accident.of(seed));
     }
 
-    @ParameterizedTest
-    @MethodSource("seeds")
-    void aJobGoesBackToCheckpointsFromBeforeItsTakeover(long seed) {
-        start(seed);
-        resize();
-        scheduler.runFor(4 * SECOND);
-        Map<SimPartition, Long> backup = ends();
-        scheduler.runFor(6 * SECOND);
-        lose(backup);
-        accept(Recovery.GO_BACK);
-        demandState(true, "counted", "regrouped", "bridged");
-    }
-
-    @ParameterizedTest
-    @MethodSource("seeds")
-    void stateIsKeptWhenKafkaGoesBackPastTheTakeover(long seed) {
-        start(seed);
-        List<Map<SimPartition, Long>> backups = new ArrayList<>(List.of(ends()));
-        scheduler.every(SECOND, () -> backups.add(ends()));
-        resize();
-        Map<SimPartition, Long> old = dice.pick(backups.subList(0, backups.size() - 2));
-        scheduler.runFor(dice.scale(100, 20_000) * MS);
-        boolean losesAll = dice.chance(0.5);
-        Map<SimPartition, Long> backup = ends();
-        backup.replaceAll((partition, _) -> old.getOrDefault(partition, 0L));
-        backup.keySet().removeIf(partition -> !losesAll && !partition.name().equals(new Partition("in", 0)));
-        lose(backup);
-        Map<String, Long> inputFrom = new TreeMap<>();
-        backup.keySet().stream()
-                .map(SimPartition::name)
-                .filter(lost -> problems().stream().anyMatch(problem -> problem.startsWith(lost + " has lost records")))
-                .filter(lost -> world.layout().lanes().stream()
-                        .anyMatch(lane -> new LaneLogs(world.layout(), lane).isInput(lost)))
-                .forEach(lost -> inputFrom.put(
-                        lost.toString(), old.getOrDefault(world.brokers().partition(lost), 0L)));
-        accept(new Recovery.KeepState(
-                inputFrom,
-                ends().keySet().stream().map(each -> each.name().topic()).collect(toSet())));
-        if (losesAll) {
-            demandState(false, "counted", "bridged");
-        } else {
-            demandState(false, "counted", "regrouped", "bridged");
+    static String run(long seed, Accident accident) {
+        try (ResizeLossScene scene = new ResizeLossScene(seed, accident.checkpointMs())) {
+            if (!strike(scene, accident)) {
+                return "nothing lost";
+            }
+            Optional<String> refusal = accident.keeps() ? Optional.empty() : scene.accept(Recovery.GO_BACK);
+            refusal.ifPresent(why -> assertThat(why).endsWith("add --keep-state to go on with the state as it is"));
+            if (accident.keeps() || refusal.isPresent()) {
+                scene.keepAtAnyCost();
+            }
+            scene.demandRight();
+            return (scene.hasTakenOver() ? "new " : "old ") + (refusal.isPresent() ? "REFUSED " : "") + "point=" + scene.outcome().pointMs() + " givenUp=" + scene.outcome().givenUp() + " gaps=" + scene.outcome().gaps().size();
         }
     }
 
-    private void start(long seed) {
-        dice = new Dice(seed).split();
-        workload = new Counting(dice, 1);
-        JobSpec drawn = workload.layout().spec();
-        Layout layout = new Layout(
-                Editions.dated(workload.layout().graph()).under(Rules.NEWEST),
-                new JobSpec(drawn.lanes(), drawn.bins(), 1, 3, "secret", drawn.startOffsets()));
-        Setup setup = Setup.standard(2, 1)
-                .withRealState()
-                .withCheckpointInterval(dice.oneOf(1_000, 5_000, 30_000))
-                .withStandbys(dice.below(2));
-        
-        world = World.of(layout, setup, scheduler, dice.split());
-        clusters.add(new Cluster(world));
-        workload.feed(world, 1_000 * SECOND);
-        scheduler.runFor(5 * SECOND);
-    }
-
-    private void resize() {
-        Cluster former = clusters.getLast();
-        int lanes = world.layout().spec().lanes() * dice.between(1, 3);
-        Sizes sizes = new Sizes(lanes, lanes * 2, 1, 4);
-        Resizer resizer = new Resizer(former, clusters::add);
-        await(() -> {
-            Archivist.doChores(former);
-            ask(former, leader -> leader.resizes().begin(sizes));
-            return resizer.result().isPresent();
-        });
-        world = clusters.getLast().world();
-    }
-
-    private Map<SimPartition, Long> ends() {
-        Map<SimPartition, Long> ends = new LinkedHashMap<>();
-        world.brokers().partitions().stream()
-                .filter(partition -> !partition.name().equals(world.layout().pulse()))
-                .forEach(partition -> ends.put(partition, partition.end()));
-        return ends;
-    }
-
-    private void lose(Map<SimPartition, Long> backup) {
-        backup.forEach(world.brokers()::goBack);
-        scheduler.runFor(20 * SECOND);
-    }
-
-    private void accept(Recovery recovery) {
-        await(() -> {
-            ask(clusters.getLast(), leader -> leader.acceptLosses(recovery));
-            return logbook().acceptances() > 0;
-        });
-    }
-
-    private void ask(Cluster cluster, Function<Coordinator, CompletableFuture<?>> command) {
-        cluster.leaders()
-                .forEach(node -> node.run(leader -> {
-                    try {
-                        var _ = command.apply(leader)
-                                .whenComplete((answer, failure) ->
-                                        refusal = String.valueOf(failure == null ? answer : failure));
-                    } catch (RefusedException e) {
-                        refusal = e.toString();
-                    }
-                }));
-    }
-
-    /// Each input that is left has to count once, and each lost one at most once, or not at all if it `isExact`.
-    private void demandState(boolean isExact, String... sinks) {
-        scheduler.runFor(15 * SECOND);
-        workload.end();
-        scheduler.runFor(15 * SECOND);
-        Set<Counting.Input> survivors = workload.survivors(world.brokers());
-        workload.askForState(world);
-        scheduler.runFor(15 * SECOND);
-        for (String sink : sinks) {
-            List<Integer> counted = workload.stateIn(world.brokers().partitions(sink)).values().stream()
-                    .flatMap(List::stream)
-                    .filter(input -> isExact || survivors.contains(input))
-                    .map(Counting.Input::number)
-                    .toList();
-            Set<Integer> due = survivors.stream()
-                    .filter(input -> input.sinks().contains(sink))
-                    .map(Counting.Input::number)
-                    .collect(toSet());
-            List<Integer> surplus =
-                    counted.stream().filter(number -> !due.remove(number)).toList();
-            assertThat(surplus).as("counted too often in %s", sink).isEmpty();
-            assertThat(due).as("missing in %s, with %s", sink, problems()).isEmpty();
+    private static boolean strike(ResizeLossScene scene, Accident accident) {
+        Map<Partition, Long> backup = scene.backUp();
+        if (accident.earlier() > 0) {
+            scene.resize(accident.earlier());
+            scene.passMs(scene.dice.scale(1_000, 8_000));
+            backup = scene.dice.chance(0.5) ? backup : scene.backUp();
         }
-    }
-
-    private Logbook logbook() {
-        return new Logbook(world.logbook().entries());
-    }
-
-    private List<String> problems() {
-        Coordinator leader = clusters.getLast().leader();
-        return leader == null ? List.of("no leader") : leader.status().problems();
-    }
-
-    private void await(BooleanSupplier isDone) {
-        for (long endNs = scheduler.nowNs() + 100 * SECOND; !isDone.getAsBoolean(); scheduler.runFor(100 * MS)) {
-            assertThat(scheduler.nowNs()).as(() -> refusal + problems()).isLessThan(endNs);
+        scene.passMs(1_000);
+        scene.beginResize(accident.factor());
+        for (Moment moment : List.of(Moment.values()).subList(1, accident.loss().ordinal() + 1)) {
+            switch (moment) {
+                case BEFORE -> {}
+                case FOLLOWING -> scene.awaitStep(run -> run.state() == ResizeRun.State.FOLLOWING);
+                case PAUSED -> scene.awaitStep(run -> run.pause() != null && !run.pause().isRehearsal());
+                case DECIDED -> scene.awaitStep(run -> run.state() == ResizeRun.State.DECIDED);
+                case TAKEN_OVER -> scene.awaitTakeover();
+                case SEALED -> scene.passMs(5_000);
+                case LATER -> scene.passMs(scene.dice.scale(1_000, 15_000));
+            }
+            backup = moment == accident.backup() ? scene.backUp() : backup;
         }
+        scene.passMs(scene.dice.scale(accident.backup() == accident.loss() ? 300 : 1, 1_500));
+        return scene.lose(accident.part(), backup);
     }
 }

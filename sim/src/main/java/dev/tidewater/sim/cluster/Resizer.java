@@ -1,6 +1,7 @@
 package dev.tidewater.sim.cluster;
 
 import dev.tidewater.core.coordinator.Coordinator;
+import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.resize.ResizeRun;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Does for one resize what a real node's threads do. The successor has machines of its own, so that faults can strike
@@ -43,13 +45,20 @@ public final class Resizer {
             if (node.leads()) {
                 node.run(leader -> {
                     if (leader.isLeader() && !isRecorded) {
-                        leader.resizes().recorded().ifPresent(run -> act(node, leader, run));
+                        storedTakeover().or(leader.resizes()::recorded).ifPresent(run -> act(node, leader, run));
                     }
                 });
             } else if (successor != null) {
                 successor.coordinators().get(index).kill();
             }
         }
+    }
+
+    /// The cluster's ledger may have lost it.
+    private Optional<ResizeRun> storedTakeover() {
+        return world.logbook().entries().stream()
+                .flatMap(entry -> Stream.ofNullable(entry instanceof Logbook.Stopped stop ? stop.resize() : null))
+                .findAny();
     }
 
     private void act(CoordinatorNode node, Coordinator leader, ResizeRun run) {

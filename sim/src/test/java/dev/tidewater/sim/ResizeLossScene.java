@@ -1,0 +1,329 @@
+package dev.tidewater.sim;
+
+import static dev.tidewater.sim.world.Scheduler.MS;
+import static dev.tidewater.sim.world.Scheduler.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.graph.Rules;
+import dev.tidewater.core.coordinator.Coordinator;
+import dev.tidewater.core.coordinator.cluster.RefusedException;
+import dev.tidewater.core.coordinator.losses.Recovery;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.logbook.Outcome;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.resize.ResizeRun;
+import dev.tidewater.core.resize.Sizes;
+import dev.tidewater.sim.cluster.Cluster;
+import dev.tidewater.sim.cluster.Node;
+import dev.tidewater.sim.cluster.Resizer;
+import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.cluster.World;
+import dev.tidewater.sim.fault.Archivist;
+import dev.tidewater.sim.invariant.Standing;
+import dev.tidewater.sim.log.SimPartition;
+import dev.tidewater.sim.log.Stored;
+import dev.tidewater.sim.workload.Counting;
+import dev.tidewater.sim.workload.Editions;
+import dev.tidewater.sim.world.Dice;
+import dev.tidewater.sim.world.Scheduler;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/// A [Counting] job that is resized and loses records, while its producers go on. A key's state is the list of its
+/// inputs, so what is right follows from the producers' records that are left.
+final class ResizeLossScene implements AutoCloseable {
+    static final List<String> SINKS = List.of("counted", "regrouped", "bridged");
+
+    /// The partitions that go back.
+    enum Part {
+        SOURCE("in-0"),
+        ANNEX(".*\\.lanes\\..*"),
+        BRIDGED("outside-.*"),
+        COPIES(".*\\.bridge\\..*"),
+        EXCHANGE(".*\\.exchange\\..*"),
+        SINK("(counted|regrouped|bridged)-.*"),
+        LEDGER(".*\\.ledger.*"),
+        ALL(".*");
+
+        private final String names;
+
+        Part(String names) {
+            this.names = names;
+        }
+    }
+
+    final Dice dice;
+    private final Scheduler scheduler = new Scheduler(null);
+    private final List<Cluster> clusters = new ArrayList<>();
+    private final Counting workload;
+    private final World first;
+    private final Map<String, Long> inputFrom = new TreeMap<>();
+    private Cluster former;
+    private @Nullable Resizer resizer;
+
+    ResizeLossScene(long seed, int checkpointMs) {
+        dice = new Dice(seed).split();
+        workload = new Counting(dice, 1);
+        JobSpec drawn = workload.layout().spec();
+        Layout layout = new Layout(
+                Editions.dated(workload.layout().graph()).under(Rules.NEWEST),
+                new JobSpec(drawn.lanes(), drawn.bins(), 1, 3, "secret", drawn.startOffsets()));
+        Setup setup = Setup.standard(2, 1)
+                .withRealState()
+                .withCheckpointInterval(checkpointMs)
+                .withStandbys(dice.below(2));
+        first = World.of(layout, setup, scheduler, dice.split());
+        former = new Cluster(first);
+        clusters.add(former);
+        workload.feed(first, 1_000 * SECOND);
+        passMs(4_000);
+    }
+
+    /// The layout that the job's record names.
+    Cluster job() {
+        return resizer == null ? former : resizer.result().orElse(former);
+    }
+
+    boolean hasTakenOver() {
+        return !job().equals(former);
+    }
+
+    void passMs(long ms) {
+        for (long left = ms; left > 0; left -= 100) {
+            Archivist.doChores(job());
+            scheduler.runFor(Math.min(left, 100) * MS);
+        }
+    }
+
+    /// Asks for more bins, and for so many times the lanes.
+    void beginResize(int factor) {
+        former = job();
+        JobSpec spec = former.world().layout().spec();
+        int lanes = spec.lanes() * factor;
+        Sizes sizes = new Sizes(lanes, lanes * (spec.bins() == 2 * lanes ? 3 : 2), dice.between(1, 2), 4);
+        resizer = new Resizer(former, clusters::add);
+        await(() -> ask(leader -> leader.resizes().begin(sizes)).isEmpty());
+    }
+
+    /// Waits until the former layout's leader has come to such a step.
+    void awaitStep(Predicate<ResizeRun> step) {
+        await(() -> hasTakenOver()
+                || (former.leader() instanceof Coordinator leader
+                        && step.test(leader.resizes().view())));
+    }
+
+    void awaitTakeover() {
+        await(this::hasTakenOver);
+    }
+
+    void resize(int factor) {
+        beginResize(factor);
+        awaitTakeover();
+    }
+
+    /// Where each partition ends.
+    Map<Partition, Long> backUp() {
+        Map<Partition, Long> ends = new HashMap<>();
+        first.brokers().partitions().forEach(partition -> ends.put(partition.name(), partition.end()));
+        return ends;
+    }
+
+    /// Returns whether any record was lost.
+    boolean lose(Part part, Map<Partition, Long> backup) {
+        List<SimPartition> losing = first.brokers().partitions().stream()
+                .filter(partition -> partition.toString().matches(part.names))
+                .filter(partition -> !partition.name().topic().contains(".pulse"))
+                .filter(partition -> partition.end() > backup.getOrDefault(partition.name(), 0L))
+                .toList();
+        for (SimPartition partition : losing) {
+            long end = backup.getOrDefault(partition.name(), 0L);
+            first.brokers().goBack(partition, end);
+            if (Counting.INPUT_TOPICS.contains(partition.name().topic())) {
+                inputFrom.put(partition.toString(), end);
+            }
+        }
+        passMs(12_000);
+        return !losing.isEmpty();
+    }
+
+    /// Says where the new records begin in those of the producers' partitions that the job has found to have lost some.
+    Recovery.KeepState keepState() {
+        Set<String> lost = logbook().open().stream()
+                .map(found -> found.lost().partition().toString())
+                .collect(toSet());
+        Map<String, Long> named = new TreeMap<>(inputFrom);
+        named.keySet().retainAll(lost);
+        return new Recovery.KeepState(named);
+    }
+
+    /// Returns the refusal, if there is one. That must have changed nothing.
+    Optional<String> accept(Recovery recovery) {
+        Optional<String> refusal = ask(leader -> leader.acceptLosses(recovery));
+        refusal.ifPresent(why -> assertThat(logbook().begun()).as(why).isNull());
+        return refusal;
+    }
+
+    /// Keeps the state, and gives up whatever that needs.
+    void keepAtAnyCost() {
+        accept(keepState()).ifPresent(why -> {
+            assertThat(why).contains("--give-up ");
+            String names = why.substring(why.lastIndexOf(' ') + 1);
+            assertThat(accept(keepState().givingUp(names))).isEmpty();
+        });
+    }
+
+    Outcome outcome() {
+        return requireNonNull(logbook().accepted().getLast().outcome());
+    }
+
+    private Optional<String> ask(Function<Coordinator, CompletableFuture<?>> command) {
+        for (int tries = 0; tries < 50; tries++) {
+            CompletableFuture<Object> answer = new CompletableFuture<>();
+            await(() -> job().leader() != null);
+            job().leaders().getFirst().run(leader -> {
+                try {
+                    var _ = command.apply(leader)
+                            .whenComplete((_, failure) -> answer.complete(failure == null ? "" : failure));
+                } catch (RefusedException e) {
+                    answer.complete(e);
+                }
+            });
+            await(answer::isDone);
+            Object result = answer.join() instanceof CompletionException e ? e.getCause() : answer.join();
+            if (!(result instanceof RefusedException refusal)) {
+                assertThat(result).isEqualTo("");
+                return Optional.empty();
+            }
+            if (refusal.kind() != RefusedException.Kind.NOT_LEADER) {
+                return Optional.of(requireNonNull(refusal.getMessage()));
+            }
+            passMs(200);
+        }
+        throw new AssertionError("no leader takes the command: " + problems());
+    }
+
+    /// Ends the input, and judges the state and the output that the outcome does not give up.
+    void demandRight() {
+        passMs(10_000);
+        workload.end();
+        passMs(8_000);
+        Set<Counting.Input> survivors = workload.survivors(first.brokers());
+        workload.askForState(first);
+        passMs(10_000);
+        Standing standing = new Standing(requireNonNull(job().leader()).outputCounts(), first.brokers());
+        for (String sink : SINKS) {
+            if (outcome().givenUp().stream().noneMatch(partition -> feeds(partition, sink))) {
+                Set<Counting.Input> due = survivors.stream()
+                        .filter(input -> input.sinks().contains(sink))
+                        .collect(toSet());
+                Map<String, List<Counting.Input>> state =
+                        workload.stateIn(first.brokers().partitions(sink));
+                demandState(sink, state, due);
+                demandOutput(sink, state, due, standing);
+            }
+        }
+    }
+
+    private static boolean feeds(Partition lane, String sink) {
+        String name = lane.toString();
+        if (name.matches(Part.EXCHANGE.names)) {
+            return sink.equals("regrouped");
+        }
+        return !SINKS.contains(lane.topic()) && name.matches(Part.COPIES.names) == sink.equals("bridged");
+    }
+
+    /// Each input that is left counts once. A lost one counts at most once, and only in state that was kept.
+    private void demandState(String sink, Map<String, List<Counting.Input>> state, Set<Counting.Input> due) {
+        List<Counting.Input> counted =
+                state.values().stream().flatMap(List::stream).toList();
+        assertThat(counted.stream().map(Counting.Input::number))
+                .as("the state behind %s", sink)
+                .doesNotHaveDuplicates();
+        assertThat(numbersOf(due, Set.copyOf(counted)))
+                .as("missing behind %s, with %s", sink, problems())
+                .isEmpty();
+        if (outcome().pointMs() != null) {
+            assertThat(numbersOf(Set.copyOf(counted), due))
+                    .as("lost, but counted behind %s", sink)
+                    .isEmpty();
+        }
+    }
+
+    private static List<Integer> numbersOf(Set<Counting.Input> inputs, Set<Counting.Input> except) {
+        return inputs.stream()
+                .filter(input -> !except.contains(input))
+                .map(Counting.Input::number)
+                .sorted()
+                .toList();
+    }
+
+    /// The answers that stand are those which the state has led to: one for each input, with its place in its key's list.
+    private void demandOutput(
+            String sink, Map<String, List<Counting.Input>> state, Set<Counting.Input> due, Standing standing) {
+        if (outcome().givenUp().stream().anyMatch(partition -> partition.topic().equals(sink))) {
+            return;
+        }
+        List<Counting.Input> answered = new ArrayList<>();
+        for (SimPartition partition : first.brokers().partitions(sink)) {
+            for (Stored record : partition.records()) {
+                Stored.Payload answer = record.payload();
+                if (standing.of(partition.name(), record.offset()) == Standing.Verdict.STANDS
+                        && !new String(requireNonNull(answer.value()), UTF_8).startsWith(Counting.QUESTION)) {
+                    Counting.Input input = workload.inputOf(answer);
+                    int place = requireNonNull(state.get(new String(requireNonNull(answer.key()), UTF_8)))
+                                    .indexOf(input)
+                            + 1;
+                    assertThat(place)
+                            .as("%s stands at %d of %s", input, record.offset(), partition)
+                            .isPositive()
+                            .isEqualTo(sink.equals("regrouped") ? place : Counting.countOf(answer));
+                    answered.add(input);
+                }
+            }
+        }
+        assertThat(answered.stream().map(Counting.Input::number))
+                .as("the answers in %s", sink)
+                .doesNotHaveDuplicates();
+        if (outcome().gaps().stream().noneMatch(partition -> partition.topic().equals(sink))) {
+            assertThat(numbersOf(due, Set.copyOf(answered)))
+                    .as("unanswered in %s", sink)
+                    .isEmpty();
+        }
+    }
+
+    private Logbook logbook() {
+        return new Logbook(job().world().logbook().entries());
+    }
+
+    private List<String> problems() {
+        Coordinator leader = job().leader();
+        return leader == null ? List.of("no leader") : leader.status().problems();
+    }
+
+    private void await(BooleanSupplier isDone) {
+        for (long endNs = scheduler.nowNs() + 100 * SECOND; !isDone.getAsBoolean(); passMs(20)) {
+            assertThat(scheduler.nowNs()).as(() -> problems().toString()).isLessThan(endNs);
+        }
+    }
+
+    @Override
+    public void close() {
+        clusters.forEach(cluster -> cluster.nodes().forEach(Node::kill));
+    }
+}
