@@ -163,7 +163,7 @@ final class AcceptLossCommand extends ClusterAction {
                         ? "The job went on from its checkpoints. State has the effects of the lost input that those"
                                 + " held, which may be none if they are older than that input."
                         : outcome.pointMs() == Outcome.JOBS_START
-                                ? "The job went back to its start."
+                                ? "The job went back to its start, or to its last resize if it has had one."
                                 : "The job went back to the restore point of " + Times.text(outcome.pointMs()) + ".");
         if (!outcome.abandoned().isEmpty()) {
             parts.add(
@@ -173,6 +173,10 @@ final class AcceptLossCommand extends ClusterAction {
         outcome.givenUp()
                 .forEach(lane ->
                         parts.add(lane + " was given up. Its bins may miss surviving input, or count it twice."));
+        outcome.unreplaced()
+                .forEach(each -> parts.add(
+                        "The output in %s from %s until the resize's takeover at %s may rest on lost records that the state lacks. Nothing replaces it."
+                                .formatted(each.sink(), Times.text(each.fromMs()), Times.text(each.toMs()))));
         outcome.gaps().forEach(sink -> parts.add(sink + " may have lost output that is too old to be made again."));
         outcome.expired()
                 .forEach(sink -> parts.add("Recent output has been deleted from " + sink + ", and is sent again."));

@@ -74,6 +74,7 @@ final class ResizeLossScene implements AutoCloseable {
     private final Counting workload;
     private final World first;
     private final Map<String, Long> inputFrom = new TreeMap<>();
+    private boolean isQuiet;
     private Cluster former;
     private @Nullable Resizer resizer;
 
@@ -144,6 +145,11 @@ final class ResizeLossScene implements AutoCloseable {
         return ends;
     }
 
+    void stopProducers() {
+        workload.end();
+        isQuiet = true;
+    }
+
     /// Returns whether any record was lost.
     boolean lose(Part part, Map<Partition, Long> backup) {
         List<SimPartition> losing = first.brokers().partitions().stream()
@@ -155,7 +161,7 @@ final class ResizeLossScene implements AutoCloseable {
             long end = backup.getOrDefault(partition.name(), 0L);
             first.brokers().goBack(partition, end);
             if (Counting.INPUT_TOPICS.contains(partition.name().topic())) {
-                inputFrom.put(partition.toString(), end);
+                inputFrom.put(partition.toString(), isQuiet ? Recovery.KeepState.END : end);
             }
         }
         passMs(12_000);
@@ -164,8 +170,9 @@ final class ResizeLossScene implements AutoCloseable {
 
     /// Says where the new records begin in those of the producers' partitions that the job has found to have lost some.
     Recovery.KeepState keepState() {
-        Set<String> lost = logbook().open().stream()
-                .map(found -> found.lost().partition().toString())
+        Set<String> lost = requireNonNull(job().leader()).losses().stream()
+                .filter(loss -> loss.acceptedMs() == null)
+                .map(loss -> new Partition(loss.topic(), loss.partition()).toString())
                 .collect(toSet());
         Map<String, Long> named = new TreeMap<>(inputFrom);
         named.keySet().retainAll(lost);
@@ -245,7 +252,7 @@ final class ResizeLossScene implements AutoCloseable {
         if (name.matches(Part.EXCHANGE.names)) {
             return sink.equals("regrouped");
         }
-        return !SINKS.contains(lane.topic()) && name.matches(Part.COPIES.names) == sink.equals("bridged");
+        return name.matches(Part.COPIES.names) == sink.equals("bridged");
     }
 
     /// Each input that is left counts once. A lost one counts at most once, and only in state that was kept.
@@ -276,7 +283,7 @@ final class ResizeLossScene implements AutoCloseable {
     /// The answers that stand are those which the state has led to: one for each input, with its place in its key's list.
     private void demandOutput(
             String sink, Map<String, List<Counting.Input>> state, Set<Counting.Input> due, Standing standing) {
-        if (outcome().givenUp().stream().anyMatch(partition -> partition.topic().equals(sink))) {
+        if (outcome().unreplaced().stream().anyMatch(each -> each.sink().equals(sink))) {
             return;
         }
         List<Counting.Input> answered = new ArrayList<>();
@@ -311,14 +318,16 @@ final class ResizeLossScene implements AutoCloseable {
         return new Logbook(job().world().logbook().entries());
     }
 
-    private List<String> problems() {
+    private String problems() {
         Coordinator leader = job().leader();
-        return leader == null ? List.of("no leader") : leader.status().problems();
+        return leader == null
+                ? "no leader"
+                : leader.status().problems() + " in " + leader.resizes().view();
     }
 
     private void await(BooleanSupplier isDone) {
         for (long endNs = scheduler.nowNs() + 100 * SECOND; !isDone.getAsBoolean(); passMs(20)) {
-            assertThat(scheduler.nowNs()).as(() -> problems().toString()).isLessThan(endNs);
+            assertThat(scheduler.nowNs()).as(this::problems).isLessThan(endNs);
         }
     }
 

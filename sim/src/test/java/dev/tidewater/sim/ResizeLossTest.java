@@ -70,7 +70,7 @@ class ResizeLossTest {
                 scene.keepAtAnyCost();
             }
             scene.demandRight();
-            return (scene.hasTakenOver() ? "new " : "old ") + (refusal.isPresent() ? "REFUSED " : "") + "point=" + scene.outcome().pointMs() + " givenUp=" + scene.outcome().givenUp() + " gaps=" + scene.outcome().gaps().size();
+            return (scene.hasTakenOver() ? "new " : "old ") + (refusal.isPresent() ? "REFUSED " : "") + "point=" + scene.outcome().pointMs() + " givenUp=" + scene.outcome().givenUp() + " unrepl=" + scene.outcome().unreplaced().size() + " gaps=" + scene.outcome().gaps().size();
         }
     }
 
@@ -96,6 +96,9 @@ class ResizeLossTest {
             backup = moment == accident.backup() ? scene.backUp() : backup;
         }
         scene.passMs(scene.dice.scale(accident.backup() == accident.loss() ? 300 : 1, 1_500));
+        if (scene.dice.chance(0.25)) {
+            scene.stopProducers();
+        }
         return scene.lose(accident.part(), backup);
     }
 }

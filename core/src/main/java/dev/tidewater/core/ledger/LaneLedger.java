@@ -183,7 +183,9 @@ public final class LaneLedger {
     /// The lane as it was before its first record, if it had no seed.
     public Footing firstFooting() {
         List<Footing.Start> starts = List.of(new Footing.Start(all(), origin, origin));
-        return new Footing(0, starts, List.of(), Rewinds.NONE, Progress.NONE, new Rejections().store());
+        Takeover agreed = takeover();
+        Progress copied = agreed == null ? Progress.NONE : agreed.progressOf(lane);
+        return new Footing(0, starts, List.of(), Rewinds.NONE, copied, new Rejections().store());
     }
 
     /// Takes in the next record.

@@ -16,17 +16,26 @@ import org.jspecify.annotations.Nullable;
 /// @param gaps the sinks that may have lost output which is too old to be made again
 /// @param expired the sinks from which output has been deleted that the replay gives, and so sends again
 /// @param givenUp the partitions whose bins may count surviving input other than once
+/// @param unreplaced output that may not fit the kept state, and stands all the same
 public record Outcome(
         @Nullable Long pointMs,
         List<Sent> abandoned,
         List<Partition> gaps,
         List<Partition> expired,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Partition> givenUp) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Partition> givenUp,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Unreplaced> unreplaced) {
     /// The `pointMs` of a job that went back to its start.
     public static final long JOBS_START = 0;
 
     /// Records of a sink.
     public record Sent(Partition sink, Offsets offsets) {}
+
+    /// What the layout before a resize has sent to a sink with the times in a span, which includes only its start.
+    public record Unreplaced(String sink, long fromMs, long toMs) {
+        public Unreplaced spanning(Unreplaced other) {
+            return new Unreplaced(sink, Math.min(fromMs, other.fromMs), Math.max(toMs, other.toMs));
+        }
+    }
 
     /// Where an abandoned record may pass for standing, because its sink has lost the replacement for good. Only an
     /// earlier acceptance can have had a record replaced, and it has listed that record.

@@ -163,7 +163,7 @@ class AfterLossTest {
         var loss = new Logbook.Found(0, 0, new Sighting(IN, Landmark.reached(2)));
         var listed = List.of(new Outcome.Sent(OUT, new Offsets(1, listedTo)));
         return new Logbook.Accepted(
-                1, 0, List.of(loss), null, new Outcome(pointMs, listed, List.of(), List.of(), List.of()));
+                1, 0, List.of(loss), null, new Outcome(pointMs, listed, List.of(), List.of(), List.of(), List.of()));
     }
 
     private void copy(char name, long offset, int rollback) {

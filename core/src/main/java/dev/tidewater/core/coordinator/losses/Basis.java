@@ -4,6 +4,7 @@ import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.ledger.Kept;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
@@ -33,8 +34,13 @@ sealed interface Basis permits PointBasis, KeptBasis {
         return null;
     }
 
-    /// See [dev.tidewater.core.logbook.Outcome#givenUp].
+    /// See [Outcome#givenUp].
     default List<Partition> givenUp() {
+        return List.of();
+    }
+
+    /// See [Outcome#unreplaced].
+    default List<Outcome.Unreplaced> unreplaced() {
         return List.of();
     }
 

@@ -2,13 +2,17 @@ package dev.tidewater.core.coordinator.losses;
 
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.ledger.Footing;
+import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.logbook.PointId;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.logbook.Seal;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.resize.Resizing;
+import dev.tidewater.core.resize.Takeover;
 import dev.tidewater.core.state.CheckpointId;
 import java.util.Collection;
 import java.util.List;
@@ -37,15 +41,18 @@ final class JobStart {
         return Optional.of(pointOf(layout, lanes, List.of()));
     }
 
-    /// A resized job's first state. It is empty if the losses reach what only the former layout could make again: the
-    /// sources' copies and frontiers, or the table log.
+    /// A resized job's first state, as if it had been sealed at the takeover. It is empty if the losses may reach what
+    /// only the former layout could make again: its lanes' copies and frontiers, or the table log.
     static Optional<RestorePoint> ofResized(Damage damage, List<Lane> lanes) {
         Layout layout = damage.layout();
-        if (layout.spec().resizing() == null
+        Resizing resizing = layout.spec().resizing();
+        Takeover takeover = resizing == null ? null : resizing.takeover();
+        if (resizing == null
+                || takeover == null
+                || damage.followsUnknown()
                 || damage.hitsTables()
                 || damage.hasDivergence()
-                || layout.stages().stream()
-                        .anyMatch(stage -> stage.kind() == Stage.Kind.SOURCE && damage.hitsSourceOf(stage))) {
+                || damage.losses().stream().anyMatch(lost -> wasReadBefore(resizing, layout, lost.partition()))) {
             return Optional.empty();
         }
         // A sink may have lost the former layout's output, too.
@@ -57,19 +64,39 @@ final class JobStart {
         return Optional.of(pointOf(layout, lanes, inSinks));
     }
 
+    private static boolean wasReadBefore(Resizing resizing, Layout layout, Partition partition) {
+        return layout.stages().stream()
+                .filter(stage -> stage.reads(partition))
+                .anyMatch(stage -> switch (stage.kind()) {
+                    case SOURCE -> partition.index() < resizing.formerLanes() || layout.resizingOf(stage) == null;
+                    case BRIDGE -> true;
+                    case EXCHANGE -> false;
+                });
+    }
+
     private static RestorePoint pointOf(Layout layout, List<Lane> lanes, List<Sighting> landmarks) {
-        List<Seal.End> starts = lanes.stream()
-                .map(Lane::id)
-                .flatMap(lane -> {
-                    Stage stage = layout.stage(lane.stage());
-                    return Stream.concat(Stream.of(stage.partition(lane.index())), stage.sinks(lane.index()).stream());
-                })
+        List<Seal.End> ends = lanes.stream()
+                .flatMap(lane -> Stream.concat(
+                        Stream.of(inputEndOf(layout, lane)),
+                        layout.stage(lane.id().stage()).sinks(lane.id().index()).stream()
+                                .map(sink -> new Seal.End(sink, layout.spec().startOffset(sink)))))
                 .distinct()
-                .map(partition -> new Seal.End(partition, layout.spec().startOffset(partition)))
                 .toList();
-        Seal seal = new Seal(new PointId(0, 0, 0), Outcome.JOBS_START, 0, starts, landmarks);
+        Seal seal = new Seal(new PointId(0, 0, 0), Outcome.JOBS_START, 0, ends, landmarks);
         return new RestorePoint(
                 seal, RestorePoints.byStage(layout, lanes, lane -> lane.ledger().firstFooting()), null);
+    }
+
+    /// Where the records begin that this layout has derived, and that it can therefore make again.
+    private static Seal.End inputEndOf(Layout layout, Lane lane) {
+        LaneId id = lane.id();
+        Stage stage = layout.stage(id.stage());
+        Partition input = stage.partition(id.index());
+        Takeover takeover = lane.ledger().takeover();
+        if (takeover == null || stage.kind() != Stage.Kind.SOURCE) {
+            return new Seal.End(input, layout.spec().startOffset(input));
+        }
+        return new Seal.End(input, lane.ledger().splice().former().equals(id) ? takeover.endFor(id) : 0);
     }
 
     private static boolean followsFromInput(Footing present) {

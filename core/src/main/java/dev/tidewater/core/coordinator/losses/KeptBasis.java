@@ -9,6 +9,7 @@ import dev.tidewater.core.ledger.Kept;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
+import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Channel;
@@ -19,14 +20,17 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.resize.Resizing;
 import dev.tidewater.core.resize.Splice;
+import dev.tidewater.core.resize.Takeover;
 import dev.tidewater.core.savepoint.LanePlace;
 import dev.tidewater.core.state.CheckpointId;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -91,17 +95,78 @@ final class KeptBasis implements Basis {
     }
 
     private void demandConsent(Set<String> named) {
-        List<Partition> needed = givenUp();
-        if (!needed.stream().allMatch(each -> named.contains(each.toString()) || named.contains(each.topic()))) {
-            String names = needed.stream().map(Partition::toString).collect(Collectors.joining(","));
-            throw new CompletionException(
-                    "the records that Tidewater had sent to " + names
-                            + " cannot be made again to fit the kept state, so the bins there may miss"
-                            + " surviving input from around the loss, or count it twice. Nothing has been changed. Leave out"
-                            + " --keep-state to go back to a restore point, if one is whole, or else add --give-up "
-                            + names,
-                    null);
+        List<Partition> lanes = givenUp();
+        List<String> sinks =
+                unreplaced().stream().map(Outcome.Unreplaced::sink).toList();
+        if (named.containsAll(sinks)
+                && lanes.stream().allMatch(each -> named.contains(each.toString()) || named.contains(each.topic()))) {
+            return;
         }
+        List<String> names = new ArrayList<>(lanes.stream().map(Partition::toString).toList());
+        List<String> reasons = new ArrayList<>();
+        if (!lanes.isEmpty()) {
+            reasons.add("the records that Tidewater had sent to " + String.join(",", names)
+                    + " cannot be made again to fit the kept state, so the bins there may miss"
+                    + " surviving input from around the loss, or count it twice");
+        }
+        if (!sinks.isEmpty()) {
+            reasons.add("the output that " + String.join(",", sinks) + " got just before the resize took over"
+                    + " may rest on lost records that the kept state lacks, and cannot be replaced");
+        }
+        names.addAll(sinks);
+        throw new CompletionException(
+                String.join(". Besides, ", reasons) + ". Nothing has been changed. Leave out"
+                        + " --keep-state to go back to a restore point, if one is whole, or else add --give-up "
+                        + String.join(",", names),
+                null);
+    }
+
+    /// A replay sends nothing from before a takeover, even if it now differs from what the former layout did. Any
+    /// restore point has its seal after the takeover, and so leads to the same past.
+    @Override
+    public List<Outcome.Unreplaced> unreplaced() {
+        Map<String, Outcome.Unreplaced> bySink = new TreeMap<>();
+        for (Stage stage : layout.stages()) {
+            Takeover takeover = takeoverOf(stage);
+            if (back != null || takeover == null || !mayDifferBefore(takeover, stage)) {
+                continue;
+            }
+            for (Partition sink : stage.sinks(0)) {
+                bySink.merge(
+                        sink.topic(),
+                        new Outcome.Unreplaced(sink.topic(), replayedFromMs(stage), takeover.timeMs(stage.index())),
+                        Outcome.Unreplaced::spanning);
+            }
+        }
+        return List.copyOf(bySink.values());
+    }
+
+    private @Nullable Takeover takeoverOf(Stage stage) {
+        Resizing resizing = layout.resizingOf(stage);
+        return resizing == null || stage.kind() == Stage.Kind.BRIDGE ? null : resizing.takeover();
+    }
+
+    private long replayedFromMs(Stage stage) {
+        return lanesOf(stage)
+                .flatMap(lane -> newest(lane).checkpoints())
+                .mapToLong(Checkpoint::timeMs)
+                .min()
+                .orElseThrow();
+    }
+
+    /// A later stage may have a checkpoint from after the takeover, and then needs no part of a sender's replay.
+    private boolean mayDifferBefore(Takeover takeover, Stage stage) {
+        if (replayedFromMs(stage) >= takeover.timeMs(stage.index())) {
+            return false;
+        }
+        if (lost.damage().hitsTables() || lost.damage().hasDivergence()) {
+            return true;
+        }
+        return stage.kind() == Stage.Kind.EXCHANGE
+                ? sendersTo(stage).anyMatch(sender -> mayDifferBefore(takeover, sender))
+                : lanesOf(stage)
+                        .filter(lane -> lane.equals(formerOf(lane)) && isDamaged(lane))
+                        .anyMatch(lane -> survivedTo(lane) < takeover.endFor(lane));
     }
 
     /// An exchange's lane needs to keep nothing if all that it has lost is sent again.

@@ -192,7 +192,9 @@ record LostInput(
 
     private boolean isDerived(LaneId lane) {
         Stage stage = damage.layout().stage(lane.stage());
-        return stage.kind() == Stage.Kind.EXCHANGE || damage.layout().hasSourceTime(stage);
+        return stage.kind() == Stage.Kind.EXCHANGE
+                || damage.layout().hasSourceTime(stage)
+                || lane.index() >= stage.partitions();
     }
 
     private boolean isCopiedTo(Partition input) {

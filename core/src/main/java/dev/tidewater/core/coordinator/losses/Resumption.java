@@ -296,6 +296,7 @@ final class Resumption {
                 records,
                 List.copyOf(gaps),
                 List.copyOf(expired),
-                basis.givenUp());
+                basis.givenUp(),
+                basis.unreplaced());
     }
 }
