@@ -117,7 +117,7 @@ final class ResizeLossScene implements AutoCloseable {
         former = job();
         JobSpec spec = former.world().layout().spec();
         int lanes = spec.lanes() * factor;
-        Sizes sizes = new Sizes(lanes, lanes * (spec.bins() == 2 * lanes ? 3 : 2), dice.between(1, 2), 4);
+        Sizes sizes = new Sizes(lanes, lanes * (spec.bins() == 2 * lanes ? 3 : 2), dice.between(spec.exchangeLanes(), 2), 4);
         resizer = new Resizer(former, clusters::add);
         await(() -> ask(leader -> leader.resizes().begin(sizes)).isEmpty());
     }

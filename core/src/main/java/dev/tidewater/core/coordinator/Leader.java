@@ -205,7 +205,7 @@ public final class Leader {
                 this::recordStop,
                 context.log(),
                 clock);
-        resizes = new Resizes(context, lanes.values(), savepoints, delays, losses::recordStop);
+        resizes = new Resizes(context, lanes.values(), savepoints, delays, losses);
         succeeding = new Succeeding(context, lanes.values(), savepoints, this::status);
         formatRaiser = new FormatRaiser(ledger, lanes.values(), roster, clock);
         upgrader.announce();

@@ -8,6 +8,7 @@ import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.core.resize.Successor;
 import dev.tidewater.core.resize.Takeover;
 import dev.tidewater.sim.world.Scheduler;
+import dev.tidewater.sim.world.Violation;
 import dev.tidewater.state.savepoint.Savepoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -45,13 +46,22 @@ public final class Resizer {
             if (node.leads()) {
                 node.run(leader -> {
                     if (leader.isLeader() && !isRecorded) {
-                        storedTakeover().or(leader.resizes()::recorded).ifPresent(run -> act(node, leader, run));
+                        nextStep(leader).ifPresent(run -> act(node, leader, run));
                     }
                 });
             } else if (successor != null) {
                 successor.coordinators().get(index).kill();
             }
         }
+    }
+
+    private Optional<ResizeRun> nextStep(Coordinator leader) {
+        Optional<ResizeRun> recorded = leader.resizes().recorded();
+        Optional<ResizeRun> stored = storedTakeover();
+        if (stored.isPresent() && recorded.isPresent() && !stored.equals(recorded)) {
+            throw new Violation("the leader asks for " + recorded.get() + " after " + stored.get());
+        }
+        return stored.or(() -> recorded);
     }
 
     /// The cluster's ledger may have lost it.

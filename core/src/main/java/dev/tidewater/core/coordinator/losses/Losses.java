@@ -312,7 +312,6 @@ public final class Losses {
     /// Has the store note that the job has stopped for good, and returns whether that is durable.
     public boolean recordStop(Logbook.Stopped stop) {
         if (lookout != null && stopWritten == null) {
-
             lookout.logbook().add(stop);
             stopWritten = context.logbook().write(stop);
         }

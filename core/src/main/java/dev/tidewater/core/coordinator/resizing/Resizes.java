@@ -11,6 +11,7 @@ import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.load.Delays;
+import dev.tidewater.core.coordinator.losses.Losses;
 import dev.tidewater.core.coordinator.savepoints.Savepoints;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.Channel;
@@ -34,7 +35,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// Hands the job to a successor with other sizes. Each step is recorded in the cluster's ledger before anything acts on
@@ -57,20 +57,19 @@ public final class Resizes {
     private final PausingLanes lanes;
     private final Savepoints savepoints;
     private final Delays delays;
-    private final Predicate<Logbook.Stopped> recordStop;
+    private final Losses losses;
 
     private @Nullable Locating locating;
     private long firstStopMs = Long.MAX_VALUE;
     private long restUntilMs;
     private int doublings;
 
-    /// @param recordStop has the store note that the job has stopped, and tells whether it has
     public Resizes(
             CoordinatorContext context,
             Collection<Lane> all,
             Savepoints savepoints,
             Delays delays,
-            Predicate<Logbook.Stopped> recordStop) {
+            Losses losses) {
         this.context = context;
         this.layout = context.layout();
         this.ledger = context.ledger();
@@ -78,7 +77,7 @@ public final class Resizes {
         this.lanes = PausingLanes.of(layout, all);
         this.savepoints = savepoints;
         this.delays = delays;
-        this.recordStop = recordStop;
+        this.losses = losses;
     }
 
     /// Begins a resize. A size of 0 stays as it is. Asking again for the same sizes is harmless.
@@ -161,11 +160,12 @@ public final class Resizes {
 
     /// What the driver is to act on. It divides the state and answers with [#onDivided], runs the successor's
     /// coordinator, makes the successor the job once that is decided, and removes one that has failed.
+    /// A ledger that has lost the decision would have it overwrite or remove the layout that has taken over.
     public Optional<ResizeRun> recorded() {
         return Optional.ofNullable(ledger.state().resize())
-                .filter(_ -> isRecorded())
+                .filter(_ -> isRecorded() && !losses.mayHaveLostStop())
                 .filter(run -> run.state() != State.DECIDED
-                        || recordStop.test(
+                        || losses.recordStop(
                                 new Logbook.Stopped(requireNonNull(run.pause()).wallMs(), run)));
     }
 
