@@ -72,7 +72,7 @@ class ArchitectureTest {
             moves      | cluster membership load lanes
             planning   | view runtime cluster membership load lanes moves
             savepoints | view cluster lanes
-            resizing   | view runtime cluster membership frontier load lanes savepoints context
+            resizing   | view runtime cluster membership frontier load lanes losses savepoints context
             context    | runtime cluster retention membership frontier lanes
             demotion   | runtime cluster membership load lanes context
             losses     | runtime cluster retention membership lanes context view.OutputCount frontier.ExchangeBoard frontier.AggregatorLosses

@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.graph.Rules;
+import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.losses.Recovery;
@@ -18,6 +19,7 @@ import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.core.resize.Sizes;
+import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Resizer;
@@ -33,6 +35,7 @@ import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Scheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -112,7 +115,7 @@ final class ResizeLossScene implements AutoCloseable {
         }
     }
 
-    /// Asks for more bins, and for so many times the lanes.
+    /// Asks for other bins, and for so many times the lanes.
     void beginResize(int factor) {
         former = job();
         JobSpec spec = former.world().layout().spec();
@@ -195,8 +198,24 @@ final class ResizeLossScene implements AutoCloseable {
         });
     }
 
+    /// Those of all acceptances in one. It has a point only if none of them has kept state.
     Outcome outcome() {
-        return requireNonNull(logbook().accepted().getLast().outcome());
+        List<Outcome> all = logbook().accepted().stream()
+                .map(accepted -> requireNonNull(accepted.outcome()))
+                .toList();
+        return new Outcome(
+                all.stream().anyMatch(each -> each.pointMs() == null)
+                        ? null
+                        : all.getLast().pointMs(),
+                joined(all, Outcome::abandoned),
+                joined(all, Outcome::gaps),
+                joined(all, Outcome::expired),
+                joined(all, Outcome::givenUp),
+                joined(all, Outcome::unreplaced));
+    }
+
+    private static <T> List<T> joined(List<Outcome> outcomes, Function<Outcome, List<T>> part) {
+        return outcomes.stream().map(part).flatMap(List::stream).toList();
     }
 
     private Optional<String> ask(Function<Coordinator, CompletableFuture<?>> command) {
@@ -283,15 +302,17 @@ final class ResizeLossScene implements AutoCloseable {
     /// The answers that stand are those which the state has led to: one for each input, with its place in its key's list.
     private void demandOutput(
             String sink, Map<String, List<Counting.Input>> state, Set<Counting.Input> due, Standing standing) {
-        if (outcome().unreplaced().stream().anyMatch(each -> each.sink().equals(sink))) {
-            return;
-        }
+        Set<Counting.Input> unreplaced = new HashSet<>();
         List<Counting.Input> answered = new ArrayList<>();
         for (SimPartition partition : first.brokers().partitions(sink)) {
             for (Stored record : partition.records()) {
                 Stored.Payload answer = record.payload();
-                if (standing.of(partition.name(), record.offset()) == Standing.Verdict.STANDS
-                        && !new String(requireNonNull(answer.value()), UTF_8).startsWith(Counting.QUESTION)) {
+                if (new String(requireNonNull(answer.value()), UTF_8).startsWith(Counting.QUESTION)) {
+                    continue;
+                }
+                if (isUnreplaced(sink, answer)) {
+                    unreplaced.add(workload.inputOf(answer));
+                } else if (standing.of(partition.name(), record.offset()) == Standing.Verdict.STANDS) {
                     Counting.Input input = workload.inputOf(answer);
                     int place = requireNonNull(state.get(new String(requireNonNull(answer.key()), UTF_8)))
                                     .indexOf(input)
@@ -308,10 +329,18 @@ final class ResizeLossScene implements AutoCloseable {
                 .as("the answers in %s", sink)
                 .doesNotHaveDuplicates();
         if (outcome().gaps().stream().noneMatch(partition -> partition.topic().equals(sink))) {
+            answered.addAll(unreplaced);
             assertThat(numbersOf(due, Set.copyOf(answered)))
                     .as("unanswered in %s", sink)
                     .isEmpty();
         }
+    }
+
+    private boolean isUnreplaced(String sink, Stored.Payload answer) {
+        long timeMs = OutputPosition.read(Slice.of(answer.headers().get(OutputPosition.HEADER)))
+                .timeMs();
+        return outcome().unreplaced().stream()
+                .anyMatch(each -> each.sink().equals(sink) && each.fromMs() <= timeMs && timeMs < each.toMs());
     }
 
     private Logbook logbook() {

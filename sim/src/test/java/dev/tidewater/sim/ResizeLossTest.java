@@ -4,20 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.sim.ResizeLossScene.Part;
+import dev.tidewater.sim.world.Dice;
+import dev.tidewater.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/// Kafka loses records around a resize's takeover.
+/// Kafka loses records around a resize's takeover. `-Dresize.losses=N` draws more accidents.
 @Tag("slow")
 class ResizeLossTest {
-    /// The times of a resize, in order.
+    /// Few bins have a checkpoint from after the takeover when a test's loss comes.
+    private static final int SELDOM_MS = 30_000;
+
+    /// The steps of a resize, in order.
     enum Moment {
         BEFORE,
         FOLLOWING,
@@ -28,62 +37,27 @@ class ResizeLossTest {
         LATER
     }
 
-    /// Some partitions go back to where they ended at one moment, and do so at another.
+    /// Some partitions go back to where they ended at one moment, and do so soon after another.
     ///
-    /// @param earlier the factor of the lanes in a resize that comes first, or 0
-    record Accident(int earlier, int factor, Part part, Moment backup, Moment loss, boolean keeps, int checkpointMs) {
-        static Accident of(long seed) {
-            var dice = new dev.tidewater.sim.world.Dice(seed).split().split();
-            Part part = Part.values()[(int) (seed % Part.values().length)];
-            int backup = dice.below(Moment.values().length - 1);
-            int loss = dice.between(Math.max(backup, 1), Moment.values().length - 1);
-            int earlier = dice.chance(0.25) ? dice.between(1, 2) : 0;
-            return new Accident(
-                    earlier,
-                    earlier > 1 ? dice.between(1, 2) : dice.between(part == Part.ANNEX ? 2 : 1, 3),
-                    part,
-                    Moment.values()[backup],
-                    Moment.values()[loss],
-                    dice.chance(0.5),
-                    dice.oneOf(1_000, 5_000, 30_000));
-        }
-    }
-
-    static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("resize.losses", 8));
-    }
-
-    @ParameterizedTest
-    @MethodSource("seeds")
-    void theJobGoesOnAfterAnyLoss(long seed) {
-        run(seed, Accident.of(seed));
-    }
-
-    static String run(long seed, Accident accident) {
-        try (ResizeLossScene scene = new ResizeLossScene(seed, accident.checkpointMs())) {
-            if (!strike(scene, accident)) {
-                return "nothing lost";
+    /// @param factor by which the resize multiplies the lanes
+    record Accident(int factor, Part part, Moment backup, Moment loss) {
+        /// Returns whether any record was lost.
+        boolean strike(ResizeLossScene scene, Map<Partition, Long> before) {
+            Map<Partition, Long> ends = before;
+            scene.passMs(1_000);
+            scene.beginResize(factor);
+            for (Moment moment : List.of(Moment.values()).subList(1, loss.ordinal() + 1)) {
+                reach(scene, moment);
+                ends = moment == backup ? scene.backUp() : ends;
             }
-            Optional<String> refusal = accident.keeps() ? Optional.empty() : scene.accept(Recovery.GO_BACK);
-            refusal.ifPresent(why -> assertThat(why).endsWith("add --keep-state to go on with the state as it is"));
-            if (accident.keeps() || refusal.isPresent()) {
-                scene.keepAtAnyCost();
+            scene.passMs(scene.dice.scale(backup == loss ? 300 : 1, 1_500));
+            if (scene.dice.chance(0.25)) {
+                scene.stopProducers();
             }
-            scene.demandRight();
-            return (scene.hasTakenOver() ? "new " : "old ") + (refusal.isPresent() ? "REFUSED " : "") + "point=" + scene.outcome().pointMs() + " givenUp=" + scene.outcome().givenUp() + " unrepl=" + scene.outcome().unreplaced().size() + " gaps=" + scene.outcome().gaps().size();
+            return scene.lose(part, ends);
         }
-    }
 
-    private static boolean strike(ResizeLossScene scene, Accident accident) {
-        Map<Partition, Long> backup = scene.backUp();
-        if (accident.earlier() > 0) {
-            scene.resize(accident.earlier());
-            scene.passMs(scene.dice.scale(1_000, 8_000));
-            backup = scene.dice.chance(0.5) ? backup : scene.backUp();
-        }
-        scene.passMs(1_000);
-        scene.beginResize(accident.factor());
-        for (Moment moment : List.of(Moment.values()).subList(1, accident.loss().ordinal() + 1)) {
+        private static void reach(ResizeLossScene scene, Moment moment) {
             switch (moment) {
                 case BEFORE -> {}
                 case FOLLOWING -> scene.awaitStep(run -> run.state() == ResizeRun.State.FOLLOWING);
@@ -93,12 +67,132 @@ class ResizeLossTest {
                 case SEALED -> scene.passMs(5_000);
                 case LATER -> scene.passMs(scene.dice.scale(1_000, 15_000));
             }
-            backup = moment == accident.backup() ? scene.backUp() : backup;
         }
-        scene.passMs(scene.dice.scale(accident.backup() == accident.loss() ? 300 : 1, 1_500));
-        if (scene.dice.chance(0.25)) {
-            scene.stopProducers();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ANNEX", "EXCHANGE", "SINK", "LEDGER"})
+    void whatTheNewLayoutHasDerivedIsMadeAgainBeforeItsFirstPoint(Part part) {
+        try (ResizeLossScene scene = struck(new Accident(2, part, Moment.PAUSED, Moment.TAKEN_OVER))) {
+            assertThat(scene.accept(Recovery.GO_BACK)).isEmpty();
+
+            assertThat(scene.outcome().pointMs()).isEqualTo(Outcome.JOBS_START);
+            scene.demandRight();
         }
-        return scene.lose(accident.part(), backup);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, ALL", "3, ALL", "2, SOURCE"})
+    void aJobGoesBackToCheckpointsFromBeforeItsTakeover(int factor, Part part) {
+        try (ResizeLossScene scene = struck(new Accident(factor, part, Moment.SEALED, Moment.LATER))) {
+            assertThat(scene.accept(Recovery.GO_BACK)).isEmpty();
+
+            scene.demandRight();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, ALL", "3, ALL", "2, SOURCE", "2, COPIES"})
+    void stateIsKeptWhenKafkaGoesBackPastTheTakeover(int factor, Part part) {
+        try (ResizeLossScene scene = struck(new Accident(factor, part, Moment.BEFORE, Moment.SEALED))) {
+            scene.keepAtAnyCost();
+
+            assertThat(scene.outcome().givenUp()).noneMatch(lane -> lane.topic().matches("in|.*\\.lanes\\..*"));
+            scene.demandRight();
+        }
+    }
+
+    @Test
+    void stateIsKeptWhenKafkaGoesBackPastTwoTakeovers() {
+        try (ResizeLossScene scene = new ResizeLossScene(1, SELDOM_MS)) {
+            Map<Partition, Long> backup = scene.backUp();
+            scene.resize(2);
+            assertThat(new Accident(2, Part.ALL, Moment.BEFORE, Moment.SEALED).strike(scene, backup))
+                    .isTrue();
+
+            scene.keepAtAnyCost();
+
+            scene.demandRight();
+        }
+    }
+
+    @Test
+    void aFormerLayoutsOutputIsGivenUpOnlyByName() {
+        try (ResizeLossScene scene = struck(new Accident(2, Part.SOURCE, Moment.BEFORE, Moment.TAKEN_OVER))) {
+            assertThat(scene.accept(scene.keepState().givingUp("counting.exchange.digits.2")))
+                    .hasValueSatisfying(why -> assertThat(why).contains("counted,counting.rejects,regrouped got"));
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SOURCE", "ALL"})
+    void aLossBeforeTheTakeoverLeavesTheJobItsLayoutAndItsPoints(Part part) {
+        try (ResizeLossScene scene = struck(new Accident(2, part, Moment.BEFORE, Moment.FOLLOWING))) {
+            assertThat(scene.accept(Recovery.GO_BACK)).isEmpty();
+
+            scene.demandRight();
+            assertThat(scene.hasTakenOver()).isFalse();
+        }
+    }
+
+    @Test
+    @KnownBug(id = "splice-4", failsWith = "no restore point from before the loss")
+    void aJobGoesBackPastItsTakeover() {
+        try (ResizeLossScene scene = struck(new Accident(1, Part.SOURCE, Moment.BEFORE, Moment.TAKEN_OVER))) {
+            assertThat(scene.accept(Recovery.GO_BACK)).isEmpty();
+
+            scene.demandRight();
+        }
+    }
+
+    private static ResizeLossScene struck(Accident accident) {
+        ResizeLossScene scene = new ResizeLossScene(1, SELDOM_MS);
+        assertThat(accident.strike(scene, scene.backUp())).isTrue();
+        return scene;
+    }
+
+    static LongStream seeds() {
+        return LongStream.range(0, Long.getLong("resize.losses", Part.values().length));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void theJobGoesOnAfterAnyLoss(long seed) {
+        Dice dice = new Dice(seed).split().split();
+        Part part = Part.values()[(int) (seed % Part.values().length)];
+        int backup = dice.below(Moment.LATER.ordinal());
+        int loss = dice.between(Math.max(backup, (part == Part.ANNEX ? Moment.TAKEN_OVER : Moment.FOLLOWING).ordinal()), Moment.LATER.ordinal());
+        int earlierFactor = dice.chance(0.25) ? dice.between(1, 2) : 0;
+        int factor = dice.between(part == Part.ANNEX ? 2 : 1, earlierFactor > 1 ? 2 : 3);
+        Accident accident = new Accident(factor, part, Moment.values()[backup], Moment.values()[loss]);
+        try (ResizeLossScene scene = new ResizeLossScene(seed, dice.oneOf(1_000, 5_000, SELDOM_MS))) {
+            Map<Partition, Long> before = scene.backUp();
+            if (earlierFactor > 0) {
+                scene.resize(earlierFactor);
+                scene.passMs(dice.scale(1_000, 8_000));
+                before = dice.chance(0.5) ? before : scene.backUp();
+            }
+            if (!accident.strike(scene, before)) {
+                return;
+            }
+            goOn(scene, dice.chance(0.5));
+            if (dice.chance(0.3)) {
+                scene.passMs(dice.scale(1_000, 15_000));
+                Map<Partition, Long> again = scene.backUp();
+                scene.passMs(dice.scale(300, 5_000));
+                if (scene.lose(dice.pick(List.of(Part.values())), again)) {
+                    goOn(scene, dice.chance(0.5));
+                }
+            }
+            scene.demandRight();
+        }
+    }
+
+    private static void goOn(ResizeLossScene scene, boolean keepsState) {
+        Optional<String> refusal = keepsState ? Optional.empty() : scene.accept(Recovery.GO_BACK);
+        refusal.ifPresent(why -> assertThat(why).endsWith("add --keep-state to go on with the state as it is"));
+        if (keepsState || refusal.isPresent()) {
+            scene.keepAtAnyCost();
+        }
     }
 }

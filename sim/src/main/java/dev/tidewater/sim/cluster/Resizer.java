@@ -59,7 +59,7 @@ public final class Resizer {
         Optional<ResizeRun> recorded = leader.resizes().recorded();
         Optional<ResizeRun> stored = storedTakeover();
         if (stored.isPresent() && recorded.isPresent() && !stored.equals(recorded)) {
-            throw new Violation("the leader asks for " + recorded.get() + " after " + stored.get());
+            throw new Violation(Resizer.class, "the leader asks for " + recorded.get() + " after " + stored.get());
         }
         return stored.or(() -> recorded);
     }
