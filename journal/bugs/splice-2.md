@@ -1,8 +1,25 @@
 # splice-2: a loss around a resize's takeover
 
-Each layout has restore points of its own. A loss before the new layout's first one therefore has nothing to go back to, and if Kafka goes back past the takeover, the job stays stopped.
-This was found by reading. No run has shown it, and it has no test.
+Each layout has restore points of its own, and a resized job took its first only once all bins had two checkpoints past the takeover. A loss before that had nothing to go back to.
+If Kafka went back past the takeover, the job stayed stopped. And `--keep-state` had lane 0 forward the added lanes' records from before the takeover, which they had read themselves, so those counted twice.
+All three were found by reading.
 
-A later reading found that `accept-loss --keep-state`, after a resize that added lanes, forwards records from before the takeover again, so that they count twice.
+## What ended it
 
-A fix that has not been fully checked is in `experiments/resize-fixes/splice-2.patch`. It applies to 3fef833d.
+| Case | Now |
+|---|---|
+| The first restore point | It is sealed at once after the takeover, though its checkpoints are from before. An added lane then replays from another lane's partition, so that partition's losses halt it, and its trimming waits for it. |
+| A loss of only what the new layout has derived | The divided savepoint serves as a point, with the takeover's ends as its seal (`JobStart.ofResized`). |
+| Kafka forgets the takeover | The store has the successor's spec and the decision. `TakeoverGuard` amends the job's record again, and the new layout finds its own losses. |
+| Kept state, and a partition that reuses offsets from before its splice | The splice moves back to where the new records begin. The lanes also forward again for the times at which they are silent, since the former layout's copies may be lost. |
+
+Going back to the former layout was not built. Its files are deleted soon after the takeover, and its bins would have to withdraw output that bins with other numbers have sent. That leaves [splice-4](splice-4.md).
+
+## What the first version missed
+
+The first version passed 18 runs that compared only state. `ResizeLossTest` now draws one of eight parts of Kafka, and the steps of the resize at which it is backed up and put back. It also judges each answer that stands.
+
+- With kept state, a former layout's answer stood for a lost input that the state lacked, and the next answers repeated its count. That is now refused until the operator names the sinks.
+- `--keep-state` asked where an annex's new records begin, which no operator can know. An annex has only copies, so it is read again from its last seal.
+- A loss in an annex ruled out the first state, although the former layout had never used the annex.
+- By reading: a cluster's ledger that had gone back to the dividing of the state would have had the leader divide again, over the checkpoints and the stored spec of the layout that had taken over.
