@@ -64,5 +64,5 @@ In the wait of 5.2 s, brokers were still refusing appends to the 24 new partitio
 
 - The leader divides all state alone, and begins again if it is replaced. `Division` has parts, which workers could share.
 - A resize adds no ferries and no partitions of sinks.
-- Both layouts have a writer's full heap budgets, so a worker whose buffers are full in both could run out of heap.
+- Each layout may fetch ahead as much as one alone, which is a twelfth of the heap at most. The other budgets are halved. They had been whole, and could add up to all of the heap.
 - A job cannot go back to a restore point of its former layout ([splice-4](bugs/splice-4.md)). [splice-2](bugs/splice-2.md) has what it can do after a loss.

@@ -13,16 +13,21 @@ public final class AgendaBudget {
 
     private static final long LARGEST_PORTION_BYTES = 64 << 10;
 
-    private final long limitBytes;
-    /// Those that may have enough to spill, in the order of their turns.
+        /// Those that may have enough to spill, in the order of their turns.
     private final SequencedSet<Agenda> grown = new LinkedHashSet<>();
 
+    private long limitBytes;
     private int agendas;
     private long agendaBytes;
     private long lentBytes;
 
     public AgendaBudget(long limitBytes) {
         this.limitBytes = limitBytes;
+    }
+
+    /// Agendas give way to a lower one as they gain entries.
+    public void setLimit(long bytes) {
+        limitBytes = bytes;
     }
 
     public long usedBytes() {

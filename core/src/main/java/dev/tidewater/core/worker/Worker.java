@@ -402,6 +402,11 @@ public final class Worker implements AutoCloseable {
         scheduler.setCoreToSpare(hasOne);
     }
 
+    /// Says how many layouts its process runs, which is two during a resize.
+    public void setLayouts(int count) {
+        context.shareBudgets(count);
+    }
+
     /// Asks the leader to move all of its bins away. Any thread may call it.
     public void leave() {
         heartbeats.announceLeaving();

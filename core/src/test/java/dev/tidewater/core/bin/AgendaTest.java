@@ -132,6 +132,23 @@ class AgendaTest {
     }
 
     @Test
+    void aFullAgendaGivesWayWhenASecondLayoutTakesHalfOfTheBudget() {
+        AgendaBudget budget = new AgendaBudget(1_000_000);
+        Agenda agenda = new Agenda(cells, budget, false);
+        int id = 0;
+        for (; budget.usedBytes() < 900_000; id++) {
+            add(agenda, 1 + id, id);
+        }
+
+        budget.setLimit(500_000);
+        for (int end = id + 10; id < end; id++) {
+            add(agenda, 1 + id, id);
+        }
+
+        assertThat(budget.usedBytes()).isLessThan(510_000);
+    }
+
+    @Test
     void aCheckpointOfALargerWorkerIsRestoredWithinTheBudget() {
         Agenda large = new Agenda(cells, new AgendaBudget(1 << 30), false);
         for (int id = 0; id < 10_000; id++) {

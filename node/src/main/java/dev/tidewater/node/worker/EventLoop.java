@@ -64,7 +64,8 @@ final class EventLoop implements Runnable {
             LinkClient links,
             JobProcess process,
             HangReport hangs,
-            CpuWatch cpu) {}
+            CpuWatch cpu,
+            MemoryWatch memory) {}
 
     private final Shared shared;
     private final int thread;
@@ -128,6 +129,7 @@ final class EventLoop implements Runnable {
     }
 
     private void drive(Worker worker, KafkaLog log, StallWatch stalls) {
+        int layouts = 1;
         while (worker.retired() == null && !stopped) {
             stalls.onTurn();
             if (ceasing) {
@@ -136,6 +138,10 @@ final class EventLoop implements Runnable {
                 continue;
             }
             worker.setCoreToSpare(shared.cpu.hasCoreToSpare());
+            if (layouts != shared.memory.layouts()) {
+                layouts = shared.memory.layouts();
+                worker.setLayouts(layouts);
+            }
             boolean worked = worker.doWork();
             // Job code has left its own, in which Kafka's classes would find the job's copies of themselves.
             JobEnvironment.switchTo(EventLoop.class.getClassLoader());

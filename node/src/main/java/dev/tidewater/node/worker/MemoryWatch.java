@@ -20,6 +20,7 @@ final class MemoryWatch implements Runnable {
 
     private final MemoryPlan plan;
     private final List<StateHost> caches = new ArrayList<>();
+    private volatile int layouts = 1;
 
     private MemoryWatch(MemoryPlan plan) {
         this.plan = plan;
@@ -28,11 +29,18 @@ final class MemoryWatch implements Runnable {
     /// Has a cache share the budget evenly with any other, until the result is closed.
     synchronized AutoCloseable add(StateHost cache) {
         caches.add(cache);
+        layouts = caches.size();
         return () -> remove(cache);
     }
 
     private synchronized void remove(StateHost cache) {
         caches.remove(cache);
+        layouts = Math.max(1, caches.size());
+    }
+
+    /// How many share the memory. Each has one cache.
+    int layouts() {
+        return layouts;
     }
 
     private synchronized long residentBytes() {

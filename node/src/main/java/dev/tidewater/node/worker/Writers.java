@@ -69,7 +69,8 @@ final class Writers implements AutoCloseable {
                         new LinkClient(config.get(Setting.COORDINATORS), Tls.client(config), Token.of(config), job)),
                 host.process,
                 new HangReport(cluster.kafka(), host.restart),
-                host.cpu);
+                host.cpu,
+                host.caches);
         loops = IntStream.range(0, memory.threads())
                 .mapToObj(thread -> new EventLoop(shared, thread))
                 .toList();

@@ -58,6 +58,13 @@ public record WriterContext(
                 new WriterTime(writer, clock, log));
     }
 
+    /// Leaves it an even part of each budget, since every layout has a writer in the same heap.
+    public void shareBudgets(int layouts) {
+        held.setLimit(settings.heldBytes() / layouts);
+        agendas.setLimit(settings.agendaBytes() / layouts);
+        unacknowledged.setLimit(settings.backlogBytes() / layouts);
+    }
+
     /// The present by the [dev.tidewater.core.log.AgreedClock]: a lane's time can be compared with it even if this
     /// machine's clock or a broker's is wrong.
     public long presentMs() {

@@ -23,11 +23,15 @@ public final class HeldOutput {
 
     /// The memory that a writer's bins share for this.
     public static final class Budget {
-        private final long limitBytes;
+        private long limitBytes;
         private long usedBytes;
 
         public Budget(long limitBytes) {
             this.limitBytes = limitBytes;
+        }
+
+        public void setLimit(long bytes) {
+            limitBytes = bytes;
         }
 
         public long usedBytes() {

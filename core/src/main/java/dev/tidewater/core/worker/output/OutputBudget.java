@@ -7,12 +7,16 @@ import java.util.Set;
 /// The heap for a writer's unacknowledged output. Its lanes have even shares, so one that is stuck stops no other.
 /// Up to half of it is for what [Interceptor]s keep.
 public final class OutputBudget {
-    private final long limitBytes;
     private final Set<Outlet> sharing = new HashSet<>();
+    private long limitBytes;
     private long keptBytes;
 
     public OutputBudget(long limitBytes) {
         this.limitBytes = limitBytes;
+    }
+
+    public void setLimit(long bytes) {
+        limitBytes = bytes;
     }
 
     /// Limits an outlet to its present share. That of a lane with no bins and no output left goes to the others.
