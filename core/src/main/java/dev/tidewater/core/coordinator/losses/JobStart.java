@@ -46,9 +46,7 @@ final class JobStart {
     static Optional<RestorePoint> ofResized(Damage damage, List<Lane> lanes) {
         Layout layout = damage.layout();
         Resizing resizing = layout.spec().resizing();
-        Takeover takeover = resizing == null ? null : resizing.takeover();
         if (resizing == null
-                || takeover == null
                 || damage.followsUnknown()
                 || damage.hitsTables()
                 || damage.hasDivergence()

@@ -47,17 +47,19 @@ final class KeptBasis implements Basis {
     private final Layout layout;
     private final Remains remains;
     private final Map<LaneId, Footing> newest;
+    private final @Nullable Takeover takeover;
 
     /// Null if every bin is kept.
     private final @Nullable PointBasis back;
 
     private final Map<LaneId, List<Footing.Start>> kept = new LinkedHashMap<>();
 
-    private KeptBasis(LostInput lost, Map<LaneId, Footing> newest, @Nullable PointBasis back) {
+    private KeptBasis(LostInput lost, Map<LaneId, Footing> newest, @Nullable Takeover takeover, @Nullable PointBasis back) {
         this.lost = lost;
         this.layout = lost.damage().layout();
         this.remains = lost.remains();
         this.newest = newest;
+        this.takeover = takeover;
         this.back = back;
         layout.lanes().forEach(lane -> kept.put(lane, keptIn(lane))); // Senders come before their receivers.
     }
@@ -66,18 +68,19 @@ final class KeptBasis implements Basis {
     ///
     /// @param newest each lane's footing, without previous checkpoints. Those may lack lost input that the
     ///     current ones have, and so cannot stand in for them.
+    /// @param takeover null unless the job has been resized
     /// @throws CompletionException if it has to give up a partition that the operator has not named
-    static KeptBasis choose(LostInput lost, Map<LaneId, Footing> newest, List<RestorePoint> newestFirst) {
+    static KeptBasis choose(LostInput lost, Map<LaneId, Footing> newest, @Nullable Takeover takeover, List<RestorePoint> newestFirst) {
         boolean mayGoBack = !lost.damage().hasDivergence()
                 && newest.keySet().stream().flatMap(lost::readBy).findAny().isPresent();
         KeptBasis basis = newestFirst.stream()
                 .filter(_ -> mayGoBack)
-                .map(point -> new KeptBasis(lost, newest, new PointBasis(point, lost.damage(), lost.remains())))
+                .map(point -> new KeptBasis(lost, newest, takeover, new PointBasis(point, lost.damage(), lost.remains())))
                 .filter(KeptBasis::isPossible)
                 .sorted(Comparator.comparingInt(each -> each.givenUp().size()))
                 .filter(KeptBasis::hasInputAndFiles)
                 .findFirst()
-                .orElseGet(() -> new KeptBasis(lost, newest, null));
+                .orElseGet(() -> new KeptBasis(lost, newest, takeover, null));
         basis.demandConsent(lost.word().givenUp());
         return basis;
     }
@@ -125,10 +128,12 @@ final class KeptBasis implements Basis {
     /// restore point has its seal after the takeover, and so leads to the same past.
     @Override
     public List<Outcome.Unreplaced> unreplaced() {
+        if (back != null || takeover == null) {
+            return List.of();
+        }
         Map<String, Outcome.Unreplaced> bySink = new TreeMap<>();
         for (Stage stage : layout.stages()) {
-            Takeover takeover = takeoverOf(stage);
-            if (back != null || takeover == null || !mayDifferBefore(takeover, stage)) {
+            if (!mayDifferBefore(takeover, stage)) {
                 continue;
             }
             for (Partition sink : stage.sinks(0)) {
@@ -141,11 +146,6 @@ final class KeptBasis implements Basis {
         return List.copyOf(bySink.values());
     }
 
-    private @Nullable Takeover takeoverOf(Stage stage) {
-        Resizing resizing = layout.resizingOf(stage);
-        return resizing == null || stage.kind() == Stage.Kind.BRIDGE ? null : resizing.takeover();
-    }
-
     private long replayedFromMs(Stage stage) {
         return lanesOf(stage)
                 .flatMap(lane -> newest(lane).checkpoints())
@@ -156,7 +156,7 @@ final class KeptBasis implements Basis {
 
     /// A later stage may have a checkpoint from after the takeover, and then needs no part of a sender's replay.
     private boolean mayDifferBefore(Takeover takeover, Stage stage) {
-        if (replayedFromMs(stage) >= takeover.timeMs(stage.index())) {
+        if (stage.kind() == Stage.Kind.BRIDGE || layout.resizingOf(stage) == null || replayedFromMs(stage) >= takeover.timeMs(stage.index())) {
             return false;
         }
         if (lost.damage().hitsTables() || lost.damage().hasDivergence()) {

@@ -108,6 +108,10 @@ final class Resumption {
         return KeptBasis.choose(
                 LostInput.of(word, points, damage, remains),
                 newest,
+                lanes.stream()
+                        .flatMap(lane -> Stream.ofNullable(lane.ledger().takeover()))
+                        .findAny()
+                        .orElse(null),
                 Stream.concat(usable.stream(), start).toList());
     }
 
