@@ -35,11 +35,11 @@ class AcceptLossCommandTest {
                 List.of(new Partition("alerts", 1)),
                 List.of(),
                 List.of(new Partition("between", 2)),
-List.of(new Outcome.Unreplaced("sums", 1_000, 2_000)));
+                List.of(new Outcome.Unreplaced("sums", 1_000, 2_000)));
 
         assertThat(AcceptLossCommand.account(outcome))
                 .containsPattern("totals +3 +40 +49")
-.containsPattern("The output in sums from .* until the resize's takeover")
+                .containsPattern("The output in sums from .* until the resize's takeover")
                 .contains("alerts-1 may have lost output", "between-2 was given up");
     }
 
@@ -58,7 +58,8 @@ List.of(new Outcome.Unreplaced("sums", 1_000, 2_000)));
     }
 
     private static Loss accepted(long atMs, Partition sink, Offsets abandoned, List<Partition> gaps) {
-        Outcome outcome = new Outcome(1L, List.of(new Outcome.Sent(sink, abandoned)), gaps, List.of(), List.of(), List.of());
+        Outcome outcome =
+                new Outcome(1L, List.of(new Outcome.Sent(sink, abandoned)), gaps, List.of(), List.of(), List.of());
         return new Loss("in", 0, 1, atMs, atMs, "lost", outcome);
     }
 }

@@ -8,11 +8,11 @@ import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.graph.Rules;
-import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.model.JobSpec;
@@ -120,16 +120,19 @@ final class ResizeLossScene implements AutoCloseable {
         former = job();
         JobSpec spec = former.world().layout().spec();
         int lanes = spec.lanes() * factor;
-        Sizes sizes = new Sizes(lanes, lanes * (spec.bins() == 2 * lanes ? 3 : 2), dice.between(spec.exchangeLanes(), 2), 4);
+        Sizes sizes =
+                new Sizes(lanes, lanes * (spec.bins() == 2 * lanes ? 3 : 2), dice.between(spec.exchangeLanes(), 2), 4);
         resizer = new Resizer(former, clusters::add);
         await(() -> ask(leader -> leader.resizes().begin(sizes)).isEmpty());
     }
 
     /// Waits until the former layout's leader has come to such a step.
     void awaitStep(Predicate<ResizeRun> step) {
-        await(() -> hasTakenOver()
-                || (former.leader() instanceof Coordinator leader
-                        && step.test(leader.resizes().view())));
+        await(() -> {
+            Coordinator leader = former.leader();
+            return hasTakenOver()
+                    || (leader != null && step.test(leader.resizes().view()));
+        });
     }
 
     void awaitTakeover() {
@@ -299,7 +302,8 @@ final class ResizeLossScene implements AutoCloseable {
                 .toList();
     }
 
-    /// The answers that stand are those which the state has led to: one for each input, with its place in its key's list.
+    /// The answers that stand are those which the state has led to: one for each input, with its place in its key's
+    /// list.
     private void demandOutput(
             String sink, Map<String, List<Counting.Input>> state, Set<Counting.Input> due, Standing standing) {
         Set<Counting.Input> unreplaced = new HashSet<>();

@@ -61,7 +61,8 @@ class ResizeLossTest {
             switch (moment) {
                 case BEFORE -> {}
                 case FOLLOWING -> scene.awaitStep(run -> run.state() == ResizeRun.State.FOLLOWING);
-                case PAUSED -> scene.awaitStep(run -> run.pause() != null && !run.pause().isRehearsal());
+                case PAUSED ->
+                    scene.awaitStep(run -> run.pause() != null && !run.pause().isRehearsal());
                 case DECIDED -> scene.awaitStep(run -> run.state() == ResizeRun.State.DECIDED);
                 case TAKEN_OVER -> scene.awaitTakeover();
                 case SEALED -> scene.passMs(5_000);
@@ -161,7 +162,9 @@ class ResizeLossTest {
         Dice dice = new Dice(seed).split().split();
         Part part = Part.values()[(int) (seed % Part.values().length)];
         int backup = dice.below(Moment.LATER.ordinal());
-        int loss = dice.between(Math.max(backup, (part == Part.ANNEX ? Moment.TAKEN_OVER : Moment.FOLLOWING).ordinal()), Moment.LATER.ordinal());
+        int loss = dice.between(
+                Math.max(backup, (part == Part.ANNEX ? Moment.TAKEN_OVER : Moment.FOLLOWING).ordinal()),
+                Moment.LATER.ordinal());
         int earlierFactor = dice.chance(0.25) ? dice.between(1, 2) : 0;
         int factor = dice.between(part == Part.ANNEX ? 2 : 1, earlierFactor > 1 ? 2 : 3);
         Accident accident = new Accident(factor, part, Moment.values()[backup], Moment.values()[loss]);

@@ -13,7 +13,7 @@ public final class AgendaBudget {
 
     private static final long LARGEST_PORTION_BYTES = 64 << 10;
 
-        /// Those that may have enough to spill, in the order of their turns.
+    /// Those that may have enough to spill, in the order of their turns.
     private final SequencedSet<Agenda> grown = new LinkedHashSet<>();
 
     private long limitBytes;

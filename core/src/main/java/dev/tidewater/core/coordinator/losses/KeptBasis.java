@@ -54,7 +54,8 @@ final class KeptBasis implements Basis {
 
     private final Map<LaneId, List<Footing.Start>> kept = new LinkedHashMap<>();
 
-    private KeptBasis(LostInput lost, Map<LaneId, Footing> newest, @Nullable Takeover takeover, @Nullable PointBasis back) {
+    private KeptBasis(
+            LostInput lost, Map<LaneId, Footing> newest, @Nullable Takeover takeover, @Nullable PointBasis back) {
         this.lost = lost;
         this.layout = lost.damage().layout();
         this.remains = lost.remains();
@@ -70,12 +71,14 @@ final class KeptBasis implements Basis {
     ///     current ones have, and so cannot stand in for them.
     /// @param takeover null unless the job has been resized
     /// @throws CompletionException if it has to give up a partition that the operator has not named
-    static KeptBasis choose(LostInput lost, Map<LaneId, Footing> newest, @Nullable Takeover takeover, List<RestorePoint> newestFirst) {
+    static KeptBasis choose(
+            LostInput lost, Map<LaneId, Footing> newest, @Nullable Takeover takeover, List<RestorePoint> newestFirst) {
         boolean mayGoBack = !lost.damage().hasDivergence()
                 && newest.keySet().stream().flatMap(lost::readBy).findAny().isPresent();
         KeptBasis basis = newestFirst.stream()
                 .filter(_ -> mayGoBack)
-                .map(point -> new KeptBasis(lost, newest, takeover, new PointBasis(point, lost.damage(), lost.remains())))
+                .map(point ->
+                        new KeptBasis(lost, newest, takeover, new PointBasis(point, lost.damage(), lost.remains())))
                 .filter(KeptBasis::isPossible)
                 .sorted(Comparator.comparingInt(each -> each.givenUp().size()))
                 .filter(KeptBasis::hasInputAndFiles)
@@ -99,13 +102,13 @@ final class KeptBasis implements Basis {
 
     private void demandConsent(Set<String> named) {
         List<Partition> lanes = givenUp();
-        List<String> sinks =
-                unreplaced().stream().map(Outcome.Unreplaced::sink).toList();
+        List<String> sinks = unreplaced().stream().map(Outcome.Unreplaced::sink).toList();
         if (named.containsAll(sinks)
                 && lanes.stream().allMatch(each -> named.contains(each.toString()) || named.contains(each.topic()))) {
             return;
         }
-        List<String> names = new ArrayList<>(lanes.stream().map(Partition::toString).toList());
+        List<String> names =
+                new ArrayList<>(lanes.stream().map(Partition::toString).toList());
         List<String> reasons = new ArrayList<>();
         if (!lanes.isEmpty()) {
             reasons.add("the records that Tidewater had sent to " + String.join(",", names)
@@ -156,7 +159,9 @@ final class KeptBasis implements Basis {
 
     /// A later stage may have a checkpoint from after the takeover, and then needs no part of a sender's replay.
     private boolean mayDifferBefore(Takeover takeover, Stage stage) {
-        if (stage.kind() == Stage.Kind.BRIDGE || layout.resizingOf(stage) == null || replayedFromMs(stage) >= takeover.timeMs(stage.index())) {
+        if (stage.kind() == Stage.Kind.BRIDGE
+                || layout.resizingOf(stage) == null
+                || replayedFromMs(stage) >= takeover.timeMs(stage.index())) {
             return false;
         }
         if (lost.damage().hitsTables() || lost.damage().hasDivergence()) {

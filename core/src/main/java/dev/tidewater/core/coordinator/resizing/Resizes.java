@@ -65,11 +65,7 @@ public final class Resizes {
     private int doublings;
 
     public Resizes(
-            CoordinatorContext context,
-            Collection<Lane> all,
-            Savepoints savepoints,
-            Delays delays,
-            Losses losses) {
+            CoordinatorContext context, Collection<Lane> all, Savepoints savepoints, Delays delays, Losses losses) {
         this.context = context;
         this.layout = context.layout();
         this.ledger = context.ledger();
