@@ -14,7 +14,16 @@ public interface Exporter {
     Exporter NONE = _ -> CompletableFuture.failedFuture(new IOException("this writer cannot write savepoints"));
 
     /// Asks for the [Share] with this name.
-    record Task(String url, String name, LaneId lane, CheckpointId checkpoint, BinSet bins, Translator translator) {}
+    ///
+    /// @param isUrgent whether the job's output is stopped until the savepoint is whole
+    record Task(
+            String url,
+            String name,
+            LaneId lane,
+            CheckpointId checkpoint,
+            BinSet bins,
+            Translator translator,
+            boolean isUrgent) {}
 
     /// Turns what a checkpoint holds into items. One thread at a time may use it.
     interface Translator {

@@ -51,7 +51,8 @@ public record OfflineCut(
                         lane,
                         end.checkpoint(),
                         BinSet.range(0, stage.binsPerLane()),
-                        new OfflineTranslator(layout, lane, end.timeMs(), presentMs))));
+                        new OfflineTranslator(layout, lane, end.timeMs(), presentMs),
+                        true)));
             }
             if (!places.isEmpty()) {
                 stages.add(SavedStage.of(

@@ -3,6 +3,7 @@ package dev.tidewater.node.worker;
 import dev.tidewater.core.savepoint.Exporter;
 import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.node.Waits;
+import dev.tidewater.state.io.SystemClock;
 import dev.tidewater.state.savepoint.CheckpointExport;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
@@ -11,11 +12,14 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Writes a worker's shares of savepoints, on one thread that gives way to all others and rests as long as it works.
+/// Writes a worker's shares of savepoints, on one thread that gives way to all others and rests as long as it computes.
+/// A final savepoint gets neither, since output has stopped and waits for it.
 final class BackgroundExporter implements Exporter {
     private static final Logger LOG = LoggerFactory.getLogger(BackgroundExporter.class);
 
@@ -27,27 +31,44 @@ final class BackgroundExporter implements Exporter {
 
     private final CheckpointStore store;
     private final Function<String, CheckpointStore> places;
+    private final LongSupplier threadNs;
+    private final Consumer<Duration> rest;
 
-    @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
-    private final Executor thread = Executors.newSingleThreadExecutor(Thread.ofPlatform()
-            .name("savepoint-export")
-            .daemon()
-            .inheritInheritableThreadLocals(false)
-            .priority(Thread.MIN_PRIORITY)
-            .factory());
+    /// They are two, since a thread without privileges cannot raise its priority again.
+    private final Executor yielding = thread("savepoint-export", Thread.MIN_PRIORITY);
 
-    private long restedNs;
+    private final Executor urgent = thread("savepoint-final", Thread.NORM_PRIORITY);
 
     /// @param places gives a savepoint's, by its URL
     BackgroundExporter(CheckpointStore store, Function<String, CheckpointStore> places) {
+        this(store, places, new SystemClock()::threadNs, Waits::sleep);
+    }
+
+    BackgroundExporter(
+            CheckpointStore store,
+            Function<String, CheckpointStore> places,
+            LongSupplier threadNs,
+            Consumer<Duration> rest) {
         this.places = places;
         this.store = store;
+        this.threadNs = threadNs;
+        this.rest = rest;
+    }
+
+    @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
+    private static Executor thread(String name, int priority) {
+        return Executors.newSingleThreadExecutor(Thread.ofPlatform()
+                .name(name)
+                .daemon()
+                .inheritInheritableThreadLocals(false)
+                .priority(priority)
+                .factory());
     }
 
     @Override
     public CompletableFuture<Share> export(Task task) {
         CompletableFuture<Share> result = new CompletableFuture<>();
-        thread.execute(() -> {
+        (task.isUrgent() ? urgent : yielding).execute(() -> {
             try {
                 result.complete(write(task, result));
             } catch (IOException e) {
@@ -64,13 +85,13 @@ final class BackgroundExporter implements Exporter {
 
     private Share write(Task task, CompletableFuture<Share> result) throws IOException {
         for (int tries = 1; ; tries++) {
-            restedNs = System.nanoTime();
-            pause(result);
+            Pauses pauses = new Pauses(task, result);
+            pauses.run();
             try (CheckpointStore target = places.apply(task.url())) {
                 // All of the state passes through once, and would push out the cells that events need.
                 store.avoidPageCache();
                 target.avoidPageCache();
-                return CheckpointExport.run(store, task, target, () -> pause(result));
+                return CheckpointExport.run(store, task, target, pauses);
             } catch (IOException e) {
                 if (tries == MOST_TRIES) {
                     throw e;
@@ -81,14 +102,27 @@ final class BackgroundExporter implements Exporter {
         }
     }
 
-    private void pause(CompletableFuture<Share> result) {
-        if (result.isCancelled()) {
-            throw new CancellationException();
+    /// The pauses of one try. Time spent waiting for a core or for the store earns no rest.
+    private final class Pauses implements Runnable {
+        private final boolean rests;
+        private final CompletableFuture<Share> result;
+        private long restedNs = threadNs.getAsLong();
+
+        Pauses(Task task, CompletableFuture<Share> result) {
+            this.rests = !task.isUrgent();
+            this.result = result;
         }
-        long workedNs = System.nanoTime() - restedNs;
-        if (workedNs >= STRETCH.toNanos()) {
-            Waits.sleep(Duration.ofNanos(workedNs));
-            restedNs = System.nanoTime();
+
+        @Override
+        public void run() {
+            if (result.isCancelled()) {
+                throw new CancellationException();
+            }
+            long workedNs = threadNs.getAsLong() - restedNs;
+            if (rests && workedNs >= STRETCH.toNanos()) {
+                rest.accept(Duration.ofNanos(workedNs));
+                restedNs = threadNs.getAsLong();
+            }
         }
     }
 }

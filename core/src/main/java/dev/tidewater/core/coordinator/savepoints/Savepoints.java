@@ -33,12 +33,16 @@ import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// Takes savepoints, one at a time. Each step is recorded in the cluster's ledger before anything acts on it, so the
 /// next leader goes on from there.
 ///
 /// A cut cannot slip, as an upgrade can. If any lane misses its time, all lanes try again at a later one.
 public final class Savepoints {
+    private static final Logger LOG = LoggerFactory.getLogger(Savepoints.class);
+
     /// Long enough for every writer to read the order. It doubles with each attempt.
     private static final long NOTICE_MS = 2_000;
     private static final int MOST_ATTEMPTS = 5;
@@ -200,8 +204,24 @@ public final class Savepoints {
     }
 
     private <T> CompletableFuture<T> change(SavepointBook next, Supplier<T> answer) {
+        report(book.current(), next);
         book = next;
         return ledger.decide(new ClusterRecord.SavepointsChanged(next), answer);
+    }
+
+    private static void report(@Nullable SavepointRun running, SavepointBook next) {
+        SavepointRun begun = next.current();
+        if (running == null && begun != null) {
+            LOG.info("The {}savepoint {} begins", begun.stops() ? "final " : "", begun.url());
+        }
+        for (SavepointRun run : next.runs()) {
+            if (running != null && run.id() == running.id() && run.state().isOver()) {
+                LOG.info(
+                        "The savepoint {} {}",
+                        run.url(),
+                        run.state() == State.WHOLE ? "is whole" : "has failed: " + run.reason());
+            }
+        }
     }
 
     private void change(SavepointBook next) {

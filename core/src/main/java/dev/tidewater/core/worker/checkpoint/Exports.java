@@ -103,7 +103,8 @@ public final class Exports implements AutoCloseable {
                         lane,
                         stored.checkpoint(),
                         bins,
-                        new ItemTranslator(layout, lane.stage(), order));
+                        new ItemTranslator(layout, lane.stage(), order),
+                        order.stops());
                 return new Running(order.id(), bins, exporter.export(task));
             }
         }
