@@ -6,6 +6,7 @@ import static dev.tidewater.examples.nexmark.NexmarkJob.BID;
 import static dev.tidewater.examples.nexmark.NexmarkJob.ID;
 import static dev.tidewater.examples.nexmark.NexmarkJob.PERSON;
 
+import dev.tidewater.api.Aggregate;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Flow;
@@ -33,18 +34,24 @@ final class Joins {
     private Joins() {}
 
     /// Query 3: who in Oregon, Idaho or California is selling in category 10?
-    static void localItems(Flow flow, KeyedStream<Long, Person> people, KeyedStream<Long, Auction> auctions) {
-        var locals = people.filter(person -> LOCAL_STATES.contains(person.getState()));
-        var items = auctions.filter(auction -> auction.getCategory() == 10);
-        flow.joinUnbounded("sellers", ID, locals.byKey(PERSON), items.by(Auction::getSeller, AUCTION))
-                .map(pair -> LocalItem.newBuilder()
+    ///
+    /// @param within how far apart the person and the auction may be, or zero for no limit
+    static void localItems(
+            Flow flow, KeyedStream<Long, Person> people, KeyedStream<Long, Auction> auctions, Duration within) {
+        var locals = people.filter(person -> LOCAL_STATES.contains(person.getState()))
+                .byKey(PERSON);
+        var items = auctions.filter(auction -> auction.getCategory() == 10).by(Auction::getSeller, AUCTION);
+        var pairs = within.isZero()
+                ? flow.joinUnbounded("sellers", ID, locals, items)
+                : flow.join("sellers", ID, locals, items, within);
+        pairs.map(pair -> LocalItem.newBuilder()
                         .setSeller(pair.left())
                         .setAuction(pair.right().getId())
                         .build())
                 .sink("nexmark.local-items", LOCAL_ITEM);
     }
 
-    /// Query 8: who both registered and opened an auction in the same window?
+    /// Query 8: who both registered and opened auctions in the same window, and how many?
     static void newSellers(
             Flow flow, KeyedStream<Long, Person> people, KeyedStream<Long, Auction> auctions, Duration window) {
         flow.windowJoin(
@@ -57,8 +64,17 @@ final class Joins {
                 .map(pair -> NewSeller.newBuilder()
                         .setStartMs(pair.startMs())
                         .setPerson(pair.value().left())
+                        .setAuctions(1)
                         .build())
-                .dropRepeats("once", NewSeller::getStartMs, Codecs.longs(), window)
+                .window(
+                        "auctions",
+                        Windows.tumbling(window),
+                        Aggregate.reduce(
+                                NEW_SELLER,
+                                (seen, _) -> seen.toBuilder()
+                                        .setAuctions(seen.getAuctions() + 1)
+                                        .build()))
+                .map(seen -> seen.value())
                 .sink("nexmark.new-sellers", NEW_SELLER);
     }
 

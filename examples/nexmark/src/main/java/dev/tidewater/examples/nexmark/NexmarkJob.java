@@ -33,7 +33,8 @@ public final class NexmarkJob implements Job {
             case "0" -> bids(events).sink("nexmark.bids", BID);
             case "1" -> Projections.inEuros(bids(events));
             case "2" -> Projections.selected(bids(events));
-            case "3" -> Joins.localItems(flow, people(events), auctions(events));
+            case "3" ->
+                Joins.localItems(flow, people(events), auctions(events), params.duration("within", Duration.ZERO));
             case "4" -> Sales.byCategory(events);
             case "5" ->
                 BidWindows.hotItems(bids(events), window(params), params.duration("slide", Duration.ofSeconds(2)));

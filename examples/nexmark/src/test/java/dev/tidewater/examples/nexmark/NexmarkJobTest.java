@@ -6,6 +6,7 @@ import static dev.tidewater.examples.nexmark.NexmarkJob.ID;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
@@ -86,23 +87,34 @@ class NexmarkJobTest {
 
     @Test
     void query3() {
-        check(
-                3,
-                "local-items",
-                ID,
-                Joins.LOCAL_ITEM,
-                people.stream()
-                        .map(At::it)
-                        .filter(person -> person.getState().matches("OR|ID|CA"))
-                        .flatMap(person -> auctions.stream()
-                                .map(At::it)
-                                .filter(auction -> auction.getSeller() == person.getId() && auction.getCategory() == 10)
-                                .map(auction -> Map.entry(
-                                        person.getId(),
-                                        LocalItem.newBuilder()
-                                                .setSeller(person)
-                                                .setAuction(auction.getId())
-                                                .build()))));
+        check(3, "local-items", ID, Joins.LOCAL_ITEM, localItems(Long.MAX_VALUE));
+    }
+
+    @Test
+    void query3WithALimitLeavesOutFarPairsAndKeepsNothing() {
+        assertThat(localItems(20_000).count())
+                .isLessThan(localItems(Long.MAX_VALUE).count());
+        JobTester tester = run(Map.of("query", "3", "within", "20s"), events);
+        compare(tester, "local-items", ID, Joins.LOCAL_ITEM, localItems(20_000));
+        assertThat(tester.stateSize()).isZero();
+    }
+
+    private Stream<Map.Entry<Long, LocalItem>> localItems(long withinMs) {
+        return people.stream()
+                .filter(person -> person.it.getState().matches("OR|ID|CA"))
+                .flatMap(person -> auctionsOf(person.it)
+                        .filter(auction ->
+                                auction.it.getCategory() == 10 && Math.abs(auction.ms - person.ms) < withinMs)
+                        .map(auction -> Map.entry(
+                                person.it.getId(),
+                                LocalItem.newBuilder()
+                                        .setSeller(person.it)
+                                        .setAuction(auction.it.getId())
+                                        .build())));
+    }
+
+    private Stream<At<Auction>> auctionsOf(Person seller) {
+        return auctions.stream().filter(auction -> auction.it.getSeller() == seller.getId());
     }
 
     @Test
@@ -166,21 +178,35 @@ class NexmarkJobTest {
 
     @Test
     void query8() {
-        check(
-                8,
-                "new-sellers",
-                ID,
-                Joins.NEW_SELLER,
-                people.stream()
-                        .filter(person -> auctions.stream()
-                                .anyMatch(auction -> auction.it.getSeller() == person.it.getId()
-                                        && auction.ms / 10_000 == person.ms / 10_000))
-                        .map(person -> Map.entry(
-                                person.it.getId(),
-                                NewSeller.newBuilder()
-                                        .setStartMs(person.ms / 10_000 * 10_000)
-                                        .setPerson(person.it)
-                                        .build())));
+        check(8, "new-sellers", ID, Joins.NEW_SELLER, newSellers());
+    }
+
+    /// The first person is the hot seller, and has other auctions in that window.
+    @Test
+    void theCheckOfQuery8FindsOneLostAuction() {
+        Auction lost = auctionsOf(people.getFirst().it).skip(1).findFirst().orElseThrow().it;
+        JobTester tester = run(
+                Map.of("query", "8"),
+                events.stream()
+                        .filter(event -> !event.it.getAuction().equals(lost))
+                        .toList());
+        assertThat(tester.output("nexmark.new-sellers", ID, Joins.NEW_SELLER))
+                .hasSameSizeAs(newSellers().toList());
+        assertThatThrownBy(() -> compare(tester, "new-sellers", ID, Joins.NEW_SELLER, newSellers()))
+                .isInstanceOf(AssertionError.class);
+    }
+
+    private Stream<Map.Entry<Long, NewSeller>> newSellers() {
+        return people.stream()
+                .map(person -> NewSeller.newBuilder()
+                        .setStartMs(person.ms / 10_000 * 10_000)
+                        .setPerson(person.it)
+                        .setAuctions(auctionsOf(person.it)
+                                .filter(auction -> auction.ms / 10_000 == person.ms / 10_000)
+                                .count())
+                        .build())
+                .filter(seller -> seller.getAuctions() > 0)
+                .map(seller -> Map.entry(seller.getPerson().getId(), seller));
     }
 
     @Test
@@ -204,7 +230,7 @@ class NexmarkJobTest {
         Map<String, Activity> standing = new TreeMap<>();
         run(11).records("nexmark.sessions", TEXT, json(Activity.class))
                 .forEach(row -> standing.compute(row.key(), (_, _) -> row.value()));
-        assertThat(standing).isEqualTo(expected);
+        assertThat(standing).isNotEmpty().isEqualTo(expected);
     }
 
     @Test
@@ -458,28 +484,38 @@ class NexmarkJobTest {
         return new Statistics("%02d:%02d".formatted(minute / 60, minute % 60), counts);
     }
 
-    /// Each result must come as often as expected, in any order.
     private <K, V> void check(
             int query, String sink, Codec<K> keys, Codec<V> values, Stream<Map.Entry<K, V>> expected) {
-        assertThat(run(query).output("nexmark." + sink, keys, values).stream()
+        compare(run(query), sink, keys, values, expected);
+    }
+
+    /// Each result must come as often as expected, in any order.
+    private static <K, V> void compare(
+            JobTester tester, String sink, Codec<K> keys, Codec<V> values, Stream<Map.Entry<K, V>> expected) {
+        assertThat(tester.output("nexmark." + sink, keys, values).stream()
                         .collect(groupingBy(result -> Map.entry(result.key(), result.value()), counting())))
                 .isNotEmpty()
                 .isEqualTo(expected.collect(groupingBy(result -> result, counting())));
     }
 
     private JobTester run(int query) {
-        JobTester tester = new JobTester(NexmarkJob::new, Map.of("query", String.valueOf(query)));
-        for (long row = 0; query == 13 && row < 150; row++) {
+        JobTester tester = run(Map.of("query", String.valueOf(query)), events);
+        boolean keepsState = Set.of(3, 4, 6, 18, 19, 20).contains(query);
+        assertThat(tester.stateSize() > 0).isEqualTo(keepsState);
+        return tester;
+    }
+
+    private static JobTester run(Map<String, String> params, List<At<Event>> input) {
+        JobTester tester = new JobTester(NexmarkJob::new, params);
+        for (long row = 0; params.containsValue("13") && row < 150; row++) {
             tester.send("nexmark.labels", row, "label " + row);
         }
-        for (At<Event> event : events) {
+        for (At<Event> event : input) {
             tester.advanceTo(event.ms);
             tester.send(NexmarkJob.EVENTS, Generator.keyOf(event.it), event.it);
         }
         tester.advance(Duration.ofDays(3));
         assertThat(tester.rejects()).isEmpty();
-        boolean keepsState = Set.of(3, 4, 6, 18, 19, 20).contains(query);
-        assertThat(tester.stateSize() > 0).isEqualTo(keepsState);
         return tester;
     }
 }
