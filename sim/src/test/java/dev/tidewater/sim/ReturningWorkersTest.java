@@ -16,7 +16,6 @@ import dev.tidewater.core.plan.Step;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.state.StateHabits;
-import dev.tidewater.testing.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -127,9 +126,9 @@ class ReturningWorkersTest {
         }
     }
 
-    @Test
-    @KnownBug(id = "stern-1", failsWith = "the workers without bins")
-    void norDoesOneThatIsCancelledBeforeItsStart() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoesOneThatIsCancelledBeforeItsStart(boolean isOnlySaved) {
         try (Scene scene = new Scene(Setup.standard(2, 1), LANES)) {
             scene.pass(15);
             Node returning = scene.cluster.workers().getFirst();
@@ -137,7 +136,11 @@ class ReturningWorkersTest {
             scene.pass(10);
             returning.start();
             scene.pass(5);
-            var plan = scene.leader().rebalance(Start.at(scene.world.scheduler().wallMs() + 4_000));
+            var plan = scene.leader()
+                    .rebalance(
+                            isOnlySaved
+                                    ? Start.SAVE
+                                    : Start.at(scene.world.scheduler().wallMs() + 4_000));
             scene.pass(1);
             var _ = scene.leader().cancel(plan.resultNow().id());
 
@@ -148,6 +151,31 @@ class ReturningWorkersTest {
                     .filteredOn(worker -> worker.bins() == 0)
                     .as("the workers without bins")
                     .isEmpty();
+        }
+    }
+
+    /// The plan is the operator's own rebalance, or else the refill.
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneThatIsCancelledUnderWayIsNotMadeAgain(boolean isOperators) {
+        try (Scene scene = new Scene(withSlowStore(Setup.standard(2, 1).withStandbys(0)), LANES)) {
+            IntStream.range(0, EVENTS).forEach(key -> scene.send("key" + key, "v" + key));
+            scene.pass(30);
+            Node returning = scene.cluster.workers().getFirst();
+            returning.kill();
+            scene.pass(30);
+            returning.start();
+            scene.pass(5);
+            if (isOperators) {
+                var _ = scene.leader().rebalance(Start.NOW);
+            }
+            scene.await(() -> scene.leader().moves().stream().anyMatch(step -> step.startedMs() != null));
+            var _ = scene.leader().cancel(scene.leader().plans().getLast().id());
+
+            scene.pass(60);
+
+            assertThat(scene.leader().plans()).hasSize(1);
+            assertThat(scene.leader().status().workers()).anyMatch(worker -> worker.bins() == 0);
         }
     }
 

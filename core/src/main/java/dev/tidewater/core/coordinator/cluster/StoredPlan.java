@@ -58,6 +58,13 @@ public record StoredPlan(long id, Plan plan, Plan.State state, long startAtMs, S
         return state == Plan.State.RUNNING && wallMs >= startAtMs;
     }
 
+    /// Whether it was cancelled before its time, or before any step began. Steps may copy ahead of that time.
+    public boolean wasCalledOff() {
+        long dueMs = Math.max(startAtMs, plan.plannedMs());
+        return state == Plan.State.CANCELLED
+                && outcomes.values().stream().allMatch(step -> step.startedMs() == null || step.endedMs() < dueMs);
+    }
+
     /// Whether it was emptying a worker when it was paused. No plan that is made unasked takes over its bins.
     public boolean isPausedDrain() {
         return state == Plan.State.PAUSED && (plan.kind() == Plan.Kind.DRAIN || plan.kind() == Plan.Kind.LEAVE);

@@ -237,13 +237,20 @@ public final class AutoPlanner {
                         .noneMatch(step -> step.to().equals(member.slot()));
     }
 
-    /// Leaves out those whose time has not come.
+    /// Leaves out those whose time has not come, and an operator's own that never began.
     private Stream<Plan> plansSinceArrival(Member member) {
         long arrivedMs = clock.wallMs() - (clock.nowMs() - member.firstHeardMs());
         return ledger.state().plans().stream()
                 .filter(stored -> stored.isApplied() && stored.startAtMs() <= clock.wallMs())
+                .filter(stored -> !(isOperators(stored.plan()) && stored.wasCalledOff()))
                 .map(StoredPlan::plan)
                 .filter(plan -> plan.createdMs() >= arrivedMs && plan.plannedMs() <= clock.wallMs());
+    }
+
+    /// A refill is a rebalance that names its workers.
+    private static boolean isOperators(Plan plan) {
+        return plan.kind() == Plan.Kind.MOVE
+                || (plan.kind() == Plan.Kind.REBALANCE && plan.subject().isEmpty());
     }
 
     private void steer() {
