@@ -654,6 +654,11 @@ public final class Cursor implements BinCursor, AutoCloseable {
         return timetable.timeMs();
     }
 
+    /// How many waiting records it has applied.
+    public long awaitedRecords() {
+        return timetable.awaitedRecords();
+    }
+
     /// Its bins have produced everything before this time for a channel.
     public long frontierMs(int channel) {
         if (hasStopped()) {

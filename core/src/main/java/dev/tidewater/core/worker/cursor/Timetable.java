@@ -38,6 +38,7 @@ final class Timetable {
     private long headMs = -1;
 
     private long headItems;
+    private long awaitedRecords;
 
     Timetable(Stage stage, BinRunner runner, CursorMembers members, Quantum quantum, long startMs) {
         this.isExchange = stage.kind() == Stage.Kind.EXCHANGE;
@@ -97,6 +98,11 @@ final class Timetable {
     /// The time of the bins' first timer or waiting record, or [Long#MAX_VALUE].
     long nextDueMs() {
         return Turn.timeMs(alarms.firstTurn());
+    }
+
+    /// How many waiting records it has applied.
+    long awaitedRecords() {
+        return awaitedRecords;
     }
 
     private boolean isCrowded(long dueMs) {
@@ -185,6 +191,7 @@ final class Timetable {
         holding.countItems(quantum.spend(done));
         // A waiting source reads in bursts, so its events count when they cost time. An exchange's have counted.
         int records = bin.takeAwaitedRecords();
+        awaitedRecords += records;
         lookahead.onApplied(records);
         holding.countEvents(isExchange ? 0 : records);
         headItems += done;

@@ -17,7 +17,6 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +33,20 @@ public final class LoadMeter {
     /// Output caused by an event that the log stamped at `timeMs`, and that was applied at `appliedMs`.
     private record Sample(long timeMs, long appliedMs, AckBarrier sent) {}
 
+    private record Progress(long position, long timeMs, long awaitedRecords) {
+        Progress(Cursor cursor) {
+            this(cursor.position(), cursor.timeMs(), cursor.awaitedRecords());
+        }
+
+        /// A lane that waits applies nothing until its time moves. That alone is not enough: the first frontier after a
+        /// silence has a time from before it, and releases no event.
+        boolean isPassedBy(Cursor cursor) {
+            return cursor.order().waits()
+                    ? cursor.timeMs() != timeMs && cursor.awaitedRecords() != awaitedRecords
+                    : cursor.position() != position;
+        }
+    }
+
     public final UsageMeter usage;
 
     private final WriterContext context;
@@ -42,7 +55,7 @@ public final class LoadMeter {
     private final Histogram applyMs = new Histogram(LONGEST_LATENCY_MS, 2);
     private final Histogram sendMs = new Histogram(LONGEST_LATENCY_MS, 2);
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
-    private final Map<LaneId, Long> sampledThrough = new HashMap<>();
+    private final Map<LaneId, Progress> sampledThrough = new HashMap<>();
     private long sampledMs = Long.MIN_VALUE / 2;
     private long reportedMs;
     private long busyNs;
@@ -67,6 +80,7 @@ public final class LoadMeter {
 
     /// For a lane that holds no bins yet.
     public void add(LaneWorker lane) {
+        sampledThrough.remove(lane.id);
         census.add(lane);
         usage.add(lane);
     }
@@ -91,18 +105,20 @@ public final class LoadMeter {
         }
         for (LaneWorker lane : lanes) {
             Cursor slowest = lane.stage.kind() == Stage.Kind.SOURCE ? slowest(lane) : null;
-            if (slowest != null
-                    && slowest.timeMs() > SourceOrder.FIRST_MS
-                    && !Objects.equals(sampledThrough.put(lane.id, progressOf(slowest)), progressOf(slowest))) {
+            if (slowest == null) {
+                sampledThrough.remove(lane.id);
+                continue;
+            }
+            // What a lane had when this writer got it may be from before a silence.
+            Progress last = sampledThrough.get(lane.id);
+            if (last == null) {
+                sampledThrough.put(lane.id, new Progress(slowest));
+            } else if (slowest.timeMs() > SourceOrder.FIRST_MS && last.isPassedBy(slowest)) {
+                sampledThrough.put(lane.id, new Progress(slowest));
                 samples.add(new Sample(slowest.timeMs(), context.presentMs(), lane.outlet.promptBarrier()));
                 sampledMs = nowMs;
             }
         }
-    }
-
-    /// A lane that waits applies nothing until its time moves.
-    private static long progressOf(Cursor cursor) {
-        return cursor.order().waits() ? cursor.timeMs() : cursor.position();
     }
 
     private static void record(Histogram histogram, long ms) {
