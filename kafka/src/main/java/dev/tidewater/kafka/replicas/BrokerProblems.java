@@ -18,13 +18,16 @@ public final class BrokerProblems {
 
     /// At most one problem for each broker.
     ///
+    /// @param silent see [SlowBrokers#silent]
     /// @param refusal why Kafka does not let leaders be moved, if it does not
-    public static List<String> of(Layout layout, ReplicaMap map, Verdict verdict, @Nullable String refusal) {
+    public static List<String> of(
+            Layout layout, ReplicaMap map, Verdict verdict, Set<Integer> silent, @Nullable String refusal) {
         List<String> problems = new ArrayList<>();
         for (int broker : map.holders()) {
             if (verdict.slow().contains(broker)) {
-                problems.add("broker %d is much slower than its peers, %s"
-                        .formatted(broker, effect(layout, Set.copyOf(map.ledBy(broker)), refusal)));
+                String fault = silent.contains(broker) ? "has stopped answering" : "is much slower than its peers";
+                problems.add("broker %d %s, %s"
+                        .formatted(broker, fault, effect(layout, Set.copyOf(map.ledBy(broker)), refusal)));
             } else if (isAbsent(broker, map, verdict)) {
                 problems.add("broker %d is down or behind, so Kafka has fewer copies to spare".formatted(broker));
             }

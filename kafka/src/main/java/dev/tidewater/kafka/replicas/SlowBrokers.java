@@ -37,6 +37,9 @@ public final class SlowBrokers {
     /// A broker that has been well for twice this time has its relapses forgotten.
     private static final int LONGEST_PROBATION_ROUNDS = 64 * FIRST_PROBATION_ROUNDS;
 
+    /// A broker that has died is convicted after more rounds than these, and Kafka takes longer still to drop it.
+    private static final int SILENT_ROUNDS = 10;
+
     private static final class Conduct {
         /// One bit for each recent round.
         int trailed;
@@ -44,6 +47,7 @@ public final class SlowBrokers {
         double trailedShare;
 
         int shownRounds;
+        long unheardRounds;
         boolean isSlow;
         long goodRounds;
         int probationRounds = FIRST_PROBATION_ROUNDS;
@@ -111,6 +115,7 @@ public final class SlowBrokers {
                 .collect(toUnmodifiableSet());
         map.holders().forEach(this::conductOf);
         conducts.forEach((broker, conduct) -> {
+            conduct.unheardRounds = answerers.contains(broker) ? 0 : conduct.unheardRounds + 1;
             if (!map.live().contains(broker)
                     || (!conduct.isSlow && (map.isCatchingUp(broker) || map.isReceiving(broker)))) {
                 conduct.onAbsent();
@@ -131,6 +136,11 @@ public final class SlowBrokers {
         return new Verdict(
                 those(conduct -> conduct.isSlow),
                 those(conduct -> conduct.goodRounds >= CLEARING_ROUNDS + conduct.probationRounds));
+    }
+
+    /// The brokers that have not answered lately. One that is slow as well may be dead.
+    public Set<Integer> silent() {
+        return those(conduct -> conduct.unheardRounds >= SILENT_ROUNDS);
     }
 
     private static Stream<Integer> trailing(Map<Integer, Long> lagsMs) {

@@ -25,7 +25,7 @@ class BrokerProblemsTest {
 
     @Test
     void aSlowBrokerThatMayNotBeMovedIsNamedWithItsLanes() {
-        assertThat(BrokerProblems.of(layout, DROPPED, new Verdict(Set.of(1), Set.of()), "No."))
+        assertThat(BrokerProblems.of(layout, DROPPED, new Verdict(Set.of(1), Set.of()), Set.of(), "No."))
                 .singleElement()
                 .asString()
                 .startsWith("broker 1 is much slower")
@@ -33,8 +33,14 @@ class BrokerProblemsTest {
     }
 
     @Test
+    void oneThatGivesNoAnswerIsNotCalledSlow() {
+        assertThat(BrokerProblems.of(layout, DROPPED, new Verdict(Set.of(1), Set.of()), Set.of(1), null))
+                .containsExactly("broker 1 has stopped answering, and holds up the lanes j.in-1, j.in-2");
+    }
+
+    @Test
     void droppedFollowersAreNotBlamedBeforeTheVerdictEither() {
-        assertThat(BrokerProblems.of(layout, DROPPED, Verdict.NONE, null))
+        assertThat(BrokerProblems.of(layout, DROPPED, Verdict.NONE, Set.of(), null))
                 .singleElement()
                 .asString()
                 .startsWith("a replica of j.in-1 is down or behind");
@@ -44,7 +50,7 @@ class BrokerProblemsTest {
     void aBrokerIsNamedWhileItIsDownAndUntilItHasCaughtUp() {
         Map<Partition, Replicas> partitions = Map.of(new Partition("j.in", 0), new Replicas(ORDER, 0, Set.of(0, 1)));
         for (Set<Integer> live : List.of(Set.of(0, 1), ALL)) {
-            assertThat(BrokerProblems.of(layout, new ReplicaMap(live, partitions), Verdict.NONE, null))
+            assertThat(BrokerProblems.of(layout, new ReplicaMap(live, partitions), Verdict.NONE, Set.of(), null))
                     .containsExactly("broker 2 is down or behind, so Kafka has fewer copies to spare");
         }
     }

@@ -70,6 +70,26 @@ class SlowBrokersTest {
     }
 
     @Test
+    void aBrokerThatDiesIsKnownToBeSilentByItsVerdict() {
+        long diedMs = nowMs;
+        answerMs = broker -> broker == 1 ? 30_000 : 1;
+        lagMs = (_, follower) -> follower == 1 ? (int) (nowMs - diedMs) : 1;
+        for (; nowMs < diedMs + 3_000; nowMs += 100) {
+            verdict = judge.onRound(new ReplicaMap(Set.copyOf(ALL), partitions), round());
+            assertThat(judge.silent()).containsAll(verdict.slow());
+        }
+        assertThat(verdict.slow()).containsExactly(1);
+        assertThat(judge.silent()).containsExactly(1);
+    }
+
+    @Test
+    void oneThatAnswersLateIsNotSilent() {
+        answerMs = broker -> broker == 1 ? 600 : 1;
+        assertThat(slowWithin(5)).containsExactly(1);
+        assertThat(judge.silent()).isEmpty();
+    }
+
+    @Test
     void aBrokerThatCatchesUpAfterItsStartIsNotSlow() {
         partitions.replaceAll((_, _) -> new Replicas(ALL, 0, Set.of(0, 2)));
         slowFollower(1);

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ final class BrokerWatch {
     private final List<String> topics;
     private volatile ReplicaMap map = ReplicaMap.EMPTY;
     private volatile Verdict verdict = Verdict.NONE;
+    private volatile Set<Integer> silent = Set.of();
     private volatile @Nullable String refusal;
 
     BrokerWatch(Cluster cluster, CoordinatorLoop loop) throws IOException {
@@ -57,7 +59,7 @@ final class BrokerWatch {
     }
 
     List<String> problems() {
-        return BrokerProblems.of(cluster.layout(), map, verdict, refusal);
+        return BrokerProblems.of(cluster.layout(), map, verdict, silent, refusal);
     }
 
     private void judge() {
@@ -71,6 +73,7 @@ final class BrokerWatch {
                 if (!next.slow().equals(verdict.slow())) {
                     LOG.warn("The slow brokers are now {}", next.slow());
                 }
+                silent = slowBrokers.silent();
                 verdict = next;
             }
         }
