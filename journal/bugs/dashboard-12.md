@@ -1,5 +1,8 @@
-# dashboard-12: A dead broker is first called slow, and a dead coordinator has no name
+# dashboard-12: A dead broker was first called slow, and a dead coordinator had no name
 
-- **How it shows.** Kill a broker of a local cluster. Two seconds later `status` called it "much slower than its peers", and from four seconds on "down or behind". Kill a spare coordinator, and it says "no worker reaches the coordinator at 127.0.0.1:7031".
-- **Cause, by reading.** Until Kafka takes the broker to be down, `SlowBrokers` sees only that its copies trail. Workers report the coordinators that they cannot reach by address.
-- **Open.** It has no test.
+- **How it showed.** Two seconds after a broker was killed, `status` called it "much slower than its peers", and from four seconds on "down or behind". For a killed spare coordinator it gave only an address.
+- **Cause.** Until Kafka takes the broker to be down, `SlowBrokers` sees that its copies trail, and the status had one text for that verdict. Workers knew the coordinators only by address.
+- **Fix.** The verdict stays, because it also takes the leaderships from a broker that is paused. A slow broker that has not answered for ten rounds is said to have stopped answering.
+  A coordinator gives its name when it takes a link, and heartbeats carry the names of those that are not reached.
+- **What is left.** A coordinator that no running worker has ever reached still has only its address.
+- **Tests.** `SlowBrokersTest`, `BrokerProblemsTest`, `SparesTest` and `LinkTest`

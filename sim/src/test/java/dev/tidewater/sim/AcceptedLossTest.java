@@ -301,6 +301,8 @@ class AcceptedLossTest {
                     List.of(),
                     Site.UNKNOWN,
                     List.of(),
+                    Map.of(),
+                    List.of(),
                     0);
             bridged.world
                     .scheduler()

@@ -13,6 +13,7 @@ import dev.tidewater.core.ledger.LedgerRecord.Fenced;
 import dev.tidewater.core.ledger.OutgrownException;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.Sighting;
+import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.message.WorkerMessage.Heartbeat;
 import dev.tidewater.core.model.Formats;
@@ -71,6 +72,9 @@ final class Candidate {
             Member member = context.roster().onHeartbeat(heartbeat);
             if (leader != null) {
                 leader.onHeartbeat(member, isNew);
+            }
+            if (context.log().stalledMs() > Coordinator.CUT_OFF_MS && heartbeat.format() >= Formats.FIFTH) {
+                context.outbox().send(member.id(), new CoordinatorMessage.CutOff(name));
             }
         } else if (message instanceof WorkerMessage.Disconnected(long writer)) {
             Member member = context.roster().find(writer);

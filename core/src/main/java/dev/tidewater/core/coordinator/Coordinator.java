@@ -59,6 +59,9 @@ import org.jspecify.annotations.Nullable;
 /// Views and commands throw [RefusedException] unless it leads. A command's future is completed by [#doWork], once
 /// the command has been read back from the ledger, and fails with the same exception if the term ends first.
 public final class Coordinator implements AutoCloseable {
+    /// One whose log has stalled for longer counts as cut off from Kafka. The loss of a broker is over sooner.
+    public static final long CUT_OFF_MS = 10_000;
+
     private final CoordinatorContext context;
     private final Candidate candidate;
     private final Needs needs;

@@ -87,7 +87,10 @@ final class StatusViews {
         }
         known.forEach(problems::add);
         notice.waits().forEach(wait -> problems.add(withOwners(wait)));
-        unreachedByAll().forEach(address -> problems.add("no worker reaches the coordinator at " + address));
+        unreachedByAll().forEach(address -> problems.add("no worker reaches the coordinator at " + withName(address)));
+        cutOffSpares()
+                .forEach(name -> problems.add(
+                        "Kafka does not answer the spare coordinator %s, so it cannot take over".formatted(name)));
         lanes.forEach(lane -> addProblems(lane, problems));
         writers.forEach((worker, own) -> addProblems(worker, own, problems));
         if (problems.size() > MAX_PROBLEMS) {
@@ -163,6 +166,24 @@ final class StatusViews {
                 .map(member -> member.heartbeat().unreached())
                 .reduce((some, others) -> some.stream().filter(others::contains).toList())
                 .orElse(List.of());
+    }
+
+    /// A worker that has never reached it does not know the name.
+    private String withName(String address) {
+        return roster.responsive().stream()
+                .flatMap(member ->
+                        Stream.ofNullable(member.heartbeat().unreachedNames().get(address)))
+                .findFirst()
+                .map(name -> address + " (" + name + ")")
+                .orElse(address);
+    }
+
+    private Stream<String> cutOffSpares() {
+        return roster.responsive().stream()
+                .flatMap(member -> member.heartbeat().cutOff().stream())
+                .filter(name -> !name.equals(state.leader().name()))
+                .distinct()
+                .sorted();
     }
 
     private int runningBins(Lane lane) {

@@ -10,7 +10,7 @@ import dev.tidewater.core.state.StoreNotice;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/// From the leading coordinator to a writer.
+/// From a coordinator to a writer. All but [CutOff] are from the one that leads.
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 public sealed interface CoordinatorMessage {
     /// Sent when it changes, and repeated about every second.
@@ -60,6 +60,9 @@ public sealed interface CoordinatorMessage {
 
     /// The answer to a [WorkerMessage.ClockReading].
     record AgreedTime(long wallMs) implements CoordinatorMessage {}
+
+    /// The answer to a heartbeat, from a coordinator that Kafka does not answer. It has no other way to the leader.
+    record CutOff(String coordinator) implements CoordinatorMessage {}
 
     /// Asks a key's owner for its value states. It answers with [WorkerMessage.KeyState].
     record Inspect(long request, int stage, String keyBase64) implements CoordinatorMessage {}

@@ -2,6 +2,7 @@ package dev.tidewater.core.message;
 
 import dev.tidewater.core.model.Formats;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /// A writer's connections to the coordinators. No call blocks, and messages to a coordinator that is away are dropped.
@@ -22,5 +23,10 @@ public interface Link {
     /// The addresses of the coordinators that are not connected.
     default List<String> unreached() {
         return List.of();
+    }
+
+    /// By address, the names that those gave when they were last connected.
+    default Map<String, String> unreachedNames() {
+        return Map.of();
     }
 }

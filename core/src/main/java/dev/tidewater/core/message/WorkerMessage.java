@@ -31,6 +31,8 @@ public sealed interface WorkerMessage {
     /// @param coordinatorsFormat see [Link#coordinatorsFormat]
     /// @param suspects null from a writer that does not repair the store
     /// @param unreached see [Link#unreached]
+    /// @param unreachedNames see [Link#unreachedNames]
+    /// @param cutOff the coordinators that have lately said that they are [CoordinatorMessage.CutOff]
     /// @param wiring the revision that it knows. Only a coordinator with the same one gives it bins.
     record Heartbeat(
             Writer writer,
@@ -46,11 +48,15 @@ public sealed interface WorkerMessage {
             @Nullable List<SuspectFile> suspects,
             Site site,
             List<String> unreached,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> unreachedNames,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> cutOff,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) int wiring)
             implements WorkerMessage {
         public Heartbeat {
             site = Objects.requireNonNullElse(site, Site.UNKNOWN);
             unreached = Objects.requireNonNullElse(unreached, List.of());
+            unreachedNames = Objects.requireNonNullElse(unreachedNames, Map.of());
+            cutOff = Objects.requireNonNullElse(cutOff, List.of());
         }
     }
 

@@ -169,6 +169,7 @@ public final class Worker implements AutoCloseable {
                 case CoordinatorMessage.Directions directions -> follow(directions);
                 case CoordinatorMessage.Inspect inspection -> inspector.ask(inspection);
                 case CoordinatorMessage.AgreedTime time -> context.time().heed(time);
+                case CoordinatorMessage.CutOff notice -> heartbeats.passOn(notice, nowMs);
             }
         }
         String failure = context.log().failure();

@@ -41,6 +41,7 @@ public final class StubWriter {
     public boolean running = true;
     Site site = Site.UNKNOWN;
     List<String> unreached = List.of();
+    Map<String, String> unreachedNames = Map.of();
     long standbyBehindMs;
     double busy;
     double eventsPerSecond;
@@ -120,6 +121,8 @@ public final class StubWriter {
                 List.of(),
                 site,
                 unreached,
+                unreachedNames,
+                List.of(),
                 0);
     }
 

@@ -55,7 +55,12 @@ public final class CoordinatorNode {
         Config config = cluster.config();
         InetSocketAddress address = new InetSocketAddress(config.get(Setting.LISTEN), config.get(Setting.LINK_PORT));
         link = new LinkServer(
-                address, Tls.server(config), Token.of(config), cluster.job().id(), this::deliver);
+                name,
+                address,
+                Tls.server(config),
+                Token.of(config),
+                cluster.job().id(),
+                this::deliver);
         TakeoverGuard guard = new TakeoverGuard(cluster);
         serving = serve(cluster.job());
         ApiServer.start(config, exchange -> serving.api().handle(exchange));

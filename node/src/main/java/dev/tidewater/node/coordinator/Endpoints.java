@@ -51,9 +51,6 @@ import java.util.stream.Stream;
 
 /// The HTTP API's endpoints. Arguments are parsed here, on the caller's thread, so that bad ones never reach the loop.
 final class Endpoints {
-    /// Longer than the loss of one broker stalls the log.
-    private static final long UNREADY_STALL_MS = 10_000;
-
     private final Cluster cluster;
     private final Supplier<VersionStore> versions;
     private final CoordinatorLoop loop;
@@ -132,7 +129,7 @@ final class Endpoints {
         if (!loop.knowsLeader()) {
             return Reply.failure(HTTP_UNAVAILABLE, "This coordinator has not yet read who leads.");
         }
-        return loop.logStalledMs() > UNREADY_STALL_MS
+        return loop.logStalledMs() > Coordinator.CUT_OFF_MS
                 ? Reply.failure(HTTP_UNAVAILABLE, "Kafka does not answer this coordinator.")
                 : Reply.text("ok\n");
     }

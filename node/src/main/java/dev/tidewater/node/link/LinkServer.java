@@ -35,6 +35,7 @@ public final class LinkServer implements AutoCloseable {
     /// Each id's channels, oldest first. A Kafka that has been put back gives out ids again, and then both writers
     /// have to hear that theirs is evicted.
     private final Map<Long, List<Channel>> writers = new ConcurrentHashMap<>();
+    private final String name;
     private final Token token;
     private final String job;
     private final BiConsumer<String, WorkerMessage> inbox;
@@ -43,11 +44,13 @@ public final class LinkServer implements AutoCloseable {
     /// @param job its id. A writer may add a suffix to that, which names its layout.
     /// @param inbox is given that suffix with each message, on the link's thread, and must not block
     public LinkServer(
+            String name,
             InetSocketAddress address,
             Optional<? extends SslContext> tls,
             Token token,
             String job,
             BiConsumer<String, WorkerMessage> inbox) {
+        this.name = name;
         this.token = token;
         this.job = job;
         this.inbox = inbox;
@@ -120,7 +123,7 @@ public final class LinkServer implements AutoCloseable {
             Frames.send(
                     channel,
                     hello.format() > Formats.FIRST
-                            ? Frames.encode(new Hello.Answer(Formats.NEWEST))
+                            ? Frames.encode(new Hello.Answer(Formats.NEWEST, name))
                             : new byte[Integer.BYTES]);
             writers.computeIfAbsent(writer, _ -> new CopyOnWriteArrayList<>()).add(channel);
         }

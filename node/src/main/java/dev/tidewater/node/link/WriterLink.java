@@ -14,8 +14,10 @@ import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -113,6 +115,18 @@ public final class WriterLink implements Link, AutoCloseable {
                 .toList();
     }
 
+    @Override
+    public Map<String, String> unreachedNames() {
+        Map<String, String> names = new TreeMap<>();
+        for (Peer peer : peers) {
+            String name = peer.name;
+            if (peer.open == null && name != null) {
+                names.put(NetUtil.toSocketAddressString(peer.address), name);
+            }
+        }
+        return names;
+    }
+
     /// Whether a leader is connected, and has sent directions within `period`.
     public boolean hearsLeader(Duration period) {
         Leader known = leader;
@@ -134,6 +148,7 @@ public final class WriterLink implements Link, AutoCloseable {
         private final InetSocketAddress address;
         private volatile @Nullable Channel open;
         private volatile int format;
+        private volatile @Nullable String name;
 
         Peer(InetSocketAddress address) {
             this.address = address;
@@ -180,9 +195,10 @@ public final class WriterLink implements Link, AutoCloseable {
             /// Messages wait for the coordinator's answer, so that those it has taken in cannot crowd out the others.
             @Override
             void onFirstFrame(Channel channel, byte[] json) {
-                int answered = json.length == 0
-                        ? 0
-                        : Json.read(json, Hello.Answer.class).format();
+                Hello.Answer answer =
+                        json.length == 0 ? new Hello.Answer(0, null) : Json.read(json, Hello.Answer.class);
+                int answered = answer.format();
+                name = answer.name();
                 format = Formats.of(answered);
                 open = channel;
                 Optional.ofNullable(echo).ifPresent(last -> Frames.send(channel, last.frame()));

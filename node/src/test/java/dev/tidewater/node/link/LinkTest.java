@@ -97,7 +97,7 @@ class LinkTest {
         try (ServerSocket leader = new ServerSocket(0, 8, LOOPBACK)) {
             WriterLink link = link(Config.empty(), leader.getLocalPort());
             try (Socket socket = leader.accept()) {
-                socket.getOutputStream().write(Frames.encode(new Hello.Answer(format)));
+                socket.getOutputStream().write(Frames.encode(new Hello.Answer(format, null)));
                 socket.getOutputStream().write(Frames.encode(directions(1)));
                 eventually(() -> link.poll() != null);
                 link.sendToLeader(FrontierFramesTest.REPORT);
@@ -148,6 +148,8 @@ class LinkTest {
                 List.of(),
                 Site.UNKNOWN,
                 List.of(),
+                Map.of(),
+                List.of(),
                 0);
 
         link.sendToAll(beat);
@@ -172,11 +174,13 @@ class LinkTest {
         int port = server.port();
         WriterLink link = link(Config.empty(), port);
         eventually(() -> link.unreached().isEmpty());
+        assertThat(link.unreachedNames()).isEmpty();
 
         server.close();
 
         eventually(() -> !link.unreached().isEmpty());
         assertThat(link.unreached()).singleElement().asString().endsWith(":" + port);
+        assertThat(link.unreachedNames()).isEqualTo(Map.of(link.unreached().getFirst(), "c1"));
     }
 
     @Test
@@ -277,6 +281,7 @@ class LinkTest {
 
     private LinkServer server(Config config, int port, Queue<WorkerMessage> into) {
         LinkServer server = new LinkServer(
+                "c1",
                 new InetSocketAddress(LOOPBACK, port),
                 Tls.server(config),
                 TOKEN,

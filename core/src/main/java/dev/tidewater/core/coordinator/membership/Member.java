@@ -10,6 +10,7 @@ import dev.tidewater.core.model.Site;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.plan.Slot;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -78,6 +79,8 @@ public final class Member {
                 List.of(),
                 List.of(),
                 Site.UNKNOWN,
+                List.of(),
+                Map.of(),
                 List.of(),
                 0);
     }

@@ -1,5 +1,6 @@
 package dev.tidewater.core.worker.report;
 
+import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.Link;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
@@ -9,7 +10,9 @@ import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.lane.LaneWorker;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /// Tells the coordinators that a writer is alive, how far it has followed, and what troubles it. A heartbeat goes out
 /// at each interval, and at once when the bins that it is ready to take have changed.
@@ -18,12 +21,17 @@ public final class Heartbeats {
     private static final long LATELY_MS = 3_000;
     /// So much of a duty cycle may count as a wait for the log.
     private static final long COUNTED_CYCLE_MS = 50;
+    /// A coordinator that has not repeated its notice for so long has Kafka again, or is gone.
+    private static final long CUT_OFF_MS = 1_000;
 
     private final WriterContext context;
     private final Link link;
     private final LossWitness witness;
     private final boolean isFirst;
     private final Site site;
+    /// When each coordinator last said that it was cut off.
+    private final Map<String, Long> cutOffMs = new TreeMap<>();
+
     private List<BinSet> announcedReady = List.of();
     private boolean isFollowing;
     private long sentMs = Long.MIN_VALUE / 2;
@@ -71,9 +79,20 @@ public final class Heartbeats {
                     context.state().suspects(),
                     site,
                     link.unreached(),
+                    link.unreachedNames(),
+                    cutOff(nowMs),
                     context.layout().revision()));
         }
         overrunMs += Math.max(0, context.clock().nowMs() - nowMs - COUNTED_CYCLE_MS);
+    }
+
+    public void passOn(CoordinatorMessage.CutOff notice, long nowMs) {
+        cutOffMs.put(notice.coordinator(), nowMs);
+    }
+
+    private List<String> cutOff(long nowMs) {
+        cutOffMs.values().removeIf(heardMs -> nowMs - heardMs > CUT_OFF_MS);
+        return List.copyOf(cutOffMs.keySet());
     }
 
     /// A thread that is held up reads no answers, so the time by which a heartbeat is late is not blamed on the log.
