@@ -13,6 +13,7 @@ final class PartitioningAdvice {
 
     private final String topic;
     private final String rejectsTopic;
+    private final boolean hasAnnex;
 
     private Arrivals latest;
 
@@ -22,6 +23,7 @@ final class PartitioningAdvice {
     PartitioningAdvice(Layout layout, int stage) {
         this.topic = layout.stage(stage).topic();
         this.rejectsTopic = layout.graph().rejectsTopic();
+        this.hasAnnex = layout.stage(stage).annex() != null;
         this.latest = new Arrivals(stage, 0, 0, 0);
     }
 
@@ -40,12 +42,12 @@ final class PartitioningAdvice {
                 .formatted(topic, Instant.ofEpochSecond(latest.rejectedMs() / 1000), rejectsTopic));
     }
 
-    /// For a source that waits.
+    /// For a source that waits. One with an annex would do so whatever it declared.
     ///
     /// @param frontierMs how far all of its lanes have been read
     Optional<String> suggestion(long frontierMs) {
         long sinceMs = Math.max(firstMs, Math.max(latest.forwardedMs(), latest.rejectedMs()));
-        if (Math.min(latest.placedMs(), frontierMs) - sinceMs <= MEMORY.toMillis()) {
+        if (hasAnnex || Math.min(latest.placedMs(), frontierMs) - sinceMs <= MEMORY.toMillis()) {
             return Optional.empty();
         }
         return Optional.of(("%s has had no misplaced record since %s. If all of its producers use Java's partitioner,"
