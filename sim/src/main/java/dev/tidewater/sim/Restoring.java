@@ -14,6 +14,7 @@ import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
@@ -61,7 +62,8 @@ import org.jspecify.annotations.Nullable;
 
 /// A run in which a job is stopped at a savepoint and started from it in another layout, several times, under faults
 /// and while producers go on. The last savepoint may be a live one, from which a second job fills new sinks.
-/// In other runs the job is resized instead, and perhaps restored in between.
+/// In other runs the job is resized instead, and perhaps restored in between. A *chain* has resizes, restores and
+/// upgrades in any order.
 public final class Restoring {
     private static final long LIMIT_NS = 200 * SECOND;
     private static final String NEW_SINKS = "again-";
@@ -101,7 +103,7 @@ public final class Restoring {
         this.scenario = scenario;
         this.traffic = (Traffic) scenario.workload();
         this.resizes = resizesFor(scenario.seed());
-        this.placesKeys = resizes && scenario.seed() % 4 == 0;
+        this.placesKeys = resizes ? scenario.seed() % 4 == 0 : isChain() && scenario.seed() % 1000 == 436;
         this.graph = Editions.dated(
                         Editions.declaring(traffic.layout().graph(), placesKeys ? Partitioning.JAVA : Partitioning.ANY))
                 .under(Rules.NEWEST);
@@ -139,31 +141,34 @@ public final class Restoring {
         return seed % 50 == 46;
     }
 
+    /// Whether a seed has a chain, beside its usual run.
+    public static boolean chainsFor(long seed) {
+        return seed % 500 == 436;
+    }
+
+    private boolean isChain() {
+        return chainsFor(scenario.seed());
+    }
+
     /// Returns how many items of state were restored.
     public long run() {
         answers.watchSinks(world.layout(), world.brokers());
         produce();
         scheduler.every(dice.scale(40, 300) * MS, this::produce);
-        for (int left = placesKeys ? 0 : dice.between(1, 2) - (resizes ? 1 : 0); left > 0; left--) {
-            Cluster stopped = resized(suffer(world));
-            Savepoint last = save(stopped, true);
-            scheduler.runFor(dice.scale(1, 5_000) * MS);
-            stopped.nodes().forEach(Node::kill);
-            int lanes = partitions + dice.oneOf(0, 0, 1, 1, 3, 8);
-            // The operator may add partitions while the job is stopped.
-            partitions = dice.oneOf(partitions, dice.between(partitions, lanes), lanes);
-            world = restore(last, graph, lanes, world.layout().spec().incarnation() + 1);
+        Cluster chained = isChain() ? chain() : null;
+        for (int left = placesKeys || isChain() ? 0 : dice.between(1, 2) - (resizes ? 1 : 0); left > 0; left--) {
+            replace(resized(suffer(world)));
         }
         List<Cluster> running = new ArrayList<>();
         Supplier<Optional<String>> difference = answers::difference;
         if (!resizes && dice.chance(0.3)) {
-            running.add(new Cluster(world));
+            running.add(chained != null ? chained : new Cluster(world));
             Savepoint live = save(running.getFirst(), false);
             running.add(suffer(restore(live, Editions.beside(graph, "beside", NEW_SINKS), dice.between(1, 4), 1)));
             difference = () -> answers.difference()
                     .or(() -> answers.difference(NEW_SINKS, live.job().timeMs()));
         } else {
-            running.add(resized(suffer(world)));
+            running.add(chained != null ? chained : resized(suffer(world)));
         }
         isProducing = false;
         answers.endInput();
@@ -171,6 +176,62 @@ public final class Restoring {
         demandSamePartitions();
         running.forEach(cluster -> cluster.nodes().forEach(Node::kill));
         return items;
+    }
+
+    private Cluster chain() {
+        Cluster job = suffer(world);
+        for (int left = dice.between(3, 5); left > 0; left--) {
+            if (dice.chance(0.3)) {
+                replace(job);
+                job = suffer(world);
+            } else {
+                int lanes = world.layout().spec().lanes();
+                job = resize(job, sizesFor(lanes * (lanes > 6 ? 1 : dice.between(1, 2) + (lanes < 3 ? 1 : 0))));
+            }
+            if (dice.chance(0.5)) {
+                redeclare(job);
+            }
+        }
+        return job;
+    }
+
+    /// Leaves a job that has yet to be started in [#world].
+    private void replace(Cluster stopped) {
+        Savepoint last = save(stopped, true);
+        scheduler.runFor(dice.scale(1, 5_000) * MS);
+        stopped.nodes().forEach(Node::kill);
+        int lanes = partitions + dice.oneOf(0, 0, 1, 1, 3, 8);
+        // The operator may add partitions while the job is stopped.
+        partitions = placesKeys ? partitions : dice.oneOf(partitions, dice.between(partitions, lanes), lanes);
+        world = restore(last, graph, lanes, world.layout().spec().incarnation() + 1);
+    }
+
+    /// Upgrades to a partitioning that must change no result: any, if the keys are in place or there is an annex.
+    private void redeclare(Cluster job) {
+        boolean mayBeJava = placesKeys || world.layout().spec().lanes() > partitions;
+        String id = (mayBeJava && dice.chance(0.7) ? Partitioning.JAVA : Partitioning.ANY).name();
+        int[] number = {0};
+        await(() -> {
+            Archivist.doChores(job);
+            Coordinator leader = job.leader();
+            if (leader == null || !leader.status().running()) {
+                return Optional.of("no leader runs the job");
+            }
+            JobVersion newest = JobVersion.newestOf(leader.status().upgrades().versions());
+            if (newest.number() == number[0]) {
+                return Optional.empty();
+            }
+            number[0] = newest.number() + 1;
+            job.leaders().getFirst().run(coordinator -> {
+                try {
+                    var _ = coordinator.upgrade(number[0], id, scheduler.wallMs() + dice.scale(1, 1_000));
+                } catch (RefusedException _) {
+                    // It is asked again.
+                }
+            });
+            return Optional.of("the upgrade to " + id + " is not recorded");
+        });
+        strike(List.of(nemesisOf(job)));
     }
 
     /// Kafka can lose what a producer first sends to a partition that has just been added.
@@ -258,14 +319,16 @@ public final class Restoring {
     private Cluster resized(Cluster first) {
         Cluster job = first;
         for (int left = resizes ? dice.between(1, 2) : 0; left > 0; left--) {
-            JobSpec spec = world.layout().spec();
-            int lanes = spec.lanes() * (spec.lanes() > 4 ? 1 : dice.between(1, 3));
-            int exchangeLanes = spec.exchangeLanes() * dice.oneOf(1, 1, 2);
-            job = resize(
-                    job,
-                    new Sizes(lanes, lanes * dice.oneOf(1, 2, 5), exchangeLanes, spec.exchangeBins() + exchangeLanes));
+            int lanes = world.layout().spec().lanes();
+            job = resize(job, sizesFor(lanes * (lanes > 4 ? 1 : dice.between(1, 3))));
         }
         return job;
+    }
+
+    private Sizes sizesFor(int lanes) {
+        JobSpec spec = world.layout().spec();
+        int exchangeLanes = spec.exchangeLanes() * dice.oneOf(1, 1, 2);
+        return new Sizes(lanes, lanes * dice.oneOf(1, 2, 5), exchangeLanes, spec.exchangeBins() + exchangeLanes);
     }
 
     /// Faults come in bursts, of which one is aimed at the takeover. The operator may cancel, and then asks again.

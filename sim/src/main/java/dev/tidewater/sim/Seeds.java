@@ -69,7 +69,7 @@ public final class Seeds {
         if (seed % 23 == 14) {
             playNewJob(Scenario.drawForOwnTime(seed), trace);
         }
-        if (Restoring.resizesFor(seed)) {
+        if (Restoring.resizesFor(seed) || Restoring.chainsFor(seed)) {
             var _ = (seed % 7 == 0 ? new Restoring(Scenario.drawForRecords(seed), trace) : new Restoring(seed, trace))
                     .run();
         }
