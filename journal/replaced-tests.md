@@ -222,7 +222,7 @@ A reader who had written none of these went by their diffs.
 | `StandbysTest`'s drain | **The rule is weaker on purpose.** The old limit holds in the first second and while latency suffers, when the drain may take 20 s and not 12. Otherwise it must end in 5 s. |
 | `ReliefTest` | As strict, for a new rule: an overloaded worker gets no step, and then exactly one at a time. |
 | `upgrades/scene.py` | As strict. It repeats its questions, and never its check. |
-| `OwnJobTest` | No assertion changed. Its producer now avoids lanes-1, so the test says nothing about producers with several requests in flight. |
+| `OwnJobTest` | No assertion changed. Its producer had one request in flight for a while, and has the default again. The test itself adds a partition to a bridged topic, and now waits for that partition's leader before it sends there. |
 | `DemotionTest`, `SharedTablesTest` | As strict. Each demands exactly one problem, which names the coordinator that it killed. |
 
 We suspected that a reading which is a second old would teach the budget its own harm. With harm above an eighth of full speed, it did not: the pace settled between 6% and 21%.

@@ -20,6 +20,14 @@ public class Tally implements Job {
         }
     }
 
+    /// The same job with one more source.
+    public static class Echoing extends Tally {
+        public void define(Flow flow, Params params) {
+            super.define(flow, params);
+            flow.source("calls", Codecs.strings(), Codecs.strings(), Partitioning.JAVA).sink("echoes", Codecs.strings());
+        }
+    }
+
     /// Gives so many keys 256 KiB each.
     public static class Ballast implements StateTable {
         public void writeTo(StateWriter state, List<String> arguments) {

@@ -83,10 +83,7 @@ class OwnJobTest {
                     .with(Setting.DURABILITY, "replicated")
                     .with(Setting.WORKER_MEMORY, "300m")
                     .with(Setting.CHECKPOINT_INTERVAL, "1s"));
-            // With more requests in flight, Kafka can refuse a new partition's first batch for good (KAFKA-15591).
-            Map<String, Object> oneAtATime =
-                    Map.of("bootstrap.servers", brokers.bootstrap(), "max.in.flight.requests.per.connection", 1);
-            try (var producer = new KafkaProducer<>(oneAtATime, new StringSerializer(), new StringSerializer());
+            try (var producer = new KafkaProducer<>(kafka, new StringSerializer(), new StringSerializer());
                     ScheduledExecutorService feeder = Executors.newSingleThreadScheduledExecutor()) {
                 Random random = new Random(1);
                 var _ = feeder.scheduleWithFixedDelay(() -> send(producer, random), 0, 10, TimeUnit.MILLISECONDS);
@@ -136,6 +133,11 @@ class OwnJobTest {
                             NewPartitions.increaseTo(LANES + 1)))
                     .all()
                     .get();
+        }
+        // Kafka can lose a producer's first batch to a partition whose leader is not ready (KAFKA-15591).
+        try (var consumer = new KafkaConsumer<>(kafka, new StringDeserializer(), new StringDeserializer())) {
+            TopicPartition added = new TopicPartition(PARCELS, parcelPartitions.get());
+            assertThat(consumer.endOffsets(List.of(added))).containsEntry(added, 0L);
         }
         parcelPartitions.incrementAndGet();
     }
