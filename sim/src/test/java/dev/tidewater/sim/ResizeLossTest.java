@@ -9,6 +9,8 @@ import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.sim.ResizeLossScene.Part;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.testing.KnownBug;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,7 +22,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/// Kafka loses records around a resize's takeover. `-Dresize.losses=N` draws more accidents.
+/// Kafka loses records around a resize's takeover. `-Dresize.losses=N` draws more accidents, from the seed
+/// `-Dresize.first=N` on.
 @Tag("slow")
 class ResizeLossTest {
     /// Few bins have a checkpoint from after the takeover when a test's loss comes.
@@ -34,7 +37,11 @@ class ResizeLossTest {
         DECIDED,
         TAKEN_OVER,
         SEALED,
-        LATER
+        LATER;
+
+        List<Moment> through(Moment last) {
+            return List.copyOf(EnumSet.range(this, last));
+        }
     }
 
     /// Some partitions go back to where they ended at one moment, and do so soon after another.
@@ -46,7 +53,7 @@ class ResizeLossTest {
             Map<Partition, Long> ends = before;
             scene.passMs(1_000);
             scene.beginResize(factor);
-            for (Moment moment : List.of(Moment.values()).subList(1, loss.ordinal() + 1)) {
+            for (Moment moment : Moment.FOLLOWING.through(loss)) {
                 reach(scene, moment);
                 ends = moment == backup ? scene.backUp() : ends;
             }
@@ -153,21 +160,21 @@ class ResizeLossTest {
     }
 
     static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("resize.losses", Part.values().length));
+        long first = Long.getLong("resize.first", 0);
+        return LongStream.range(first, first + Long.getLong("resize.losses", Part.values().length));
     }
 
     @ParameterizedTest
     @MethodSource("seeds")
     void theJobGoesOnAfterAnyLoss(long seed) {
         Dice dice = new Dice(seed).split().split();
-        Part part = Part.values()[(int) (seed % Part.values().length)];
-        int backup = dice.below(Moment.LATER.ordinal());
-        int loss = dice.between(
-                Math.max(backup, (part == Part.ANNEX ? Moment.TAKEN_OVER : Moment.FOLLOWING).ordinal()),
-                Moment.LATER.ordinal());
+        Part part = List.of(Part.values()).get((int) (seed % Part.values().length));
+        Moment backup = dice.pick(Moment.BEFORE.through(Moment.SEALED));
+        Moment earliest = part == Part.ANNEX ? Moment.TAKEN_OVER : Moment.FOLLOWING;
+        Moment loss = dice.pick(Collections.max(List.of(backup, earliest)).through(Moment.LATER));
         int earlierFactor = dice.chance(0.25) ? dice.between(1, 2) : 0;
         int factor = dice.between(part == Part.ANNEX ? 2 : 1, earlierFactor > 1 ? 2 : 3);
-        Accident accident = new Accident(factor, part, Moment.values()[backup], Moment.values()[loss]);
+        Accident accident = new Accident(factor, part, backup, loss);
         try (ResizeLossScene scene = new ResizeLossScene(seed, dice.oneOf(1_000, 5_000, SELDOM_MS))) {
             Map<Partition, Long> before = scene.backUp();
             if (earlierFactor > 0) {
