@@ -56,6 +56,7 @@ public final class BrokerMain {
         door.admit();
         if (hasPeers) {
             new Steward(members, disk, door.waivers(), notice).start();
+            new ClockWatch(members).start();
         } else {
             disk.caughtUp().confirm();
         }

@@ -59,6 +59,10 @@ final class KafkaCalls {
                     .filter(state -> state.partition.replicas().contains(broker))
                     .toList();
         }
+
+        boolean isInSync(int broker) {
+            return live.contains(broker) && on(broker).stream().allMatch(state -> state.inSync.contains(broker));
+        }
     }
 
     /// Empty if the controller does not lead.

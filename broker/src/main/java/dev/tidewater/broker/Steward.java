@@ -24,7 +24,7 @@ final class Steward {
     /// How long Kafka's own elections get.
     private static final long GRACE_NS = Duration.ofSeconds(5).toNanos();
 
-    private interface Task {
+    interface Task {
         void run() throws IOException;
     }
 
@@ -51,7 +51,7 @@ final class Steward {
         }
     }
 
-    private static void repeat(Task task) {
+    static void repeat(Task task) {
         Thread.ofPlatform().daemon().name("tidewater-steward").start(() -> {
             try {
                 while (true) {
@@ -88,9 +88,7 @@ final class Steward {
     }
 
     private boolean markIfCaughtUp(View view) throws IOException {
-        int self = members.self();
-        boolean inSync = view.live().contains(self)
-                && view.on(self).stream().allMatch(state -> state.inSync().contains(self));
+        boolean inSync = view.isInSync(members.self());
         if (inSync) {
             disk.caughtUp().confirm();
         }

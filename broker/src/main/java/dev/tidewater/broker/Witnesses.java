@@ -47,6 +47,15 @@ final class Witnesses {
         }
         if (behind.size() > 1
                 && reports.values().stream().allMatch(each -> Collections.disjoint(each.waived(), behind))) {
+            List<Integer> stuck = behind.stream()
+                    .filter(id -> reports.containsKey(id)
+                            && requireNonNull(reports.get(id)).running())
+                    .toList();
+            if (latest.running() && !stuck.isEmpty()) {
+                throw new NotYet(
+                        "Brokers %s run, but have not got the latest metadata from broker %d. If that lasts, check the network between them, and restart brokers %1$s."
+                                .formatted(stuck, longest));
+            }
             throw new NotYet("Only broker %d has the latest metadata, so one of brokers %s has an empty or old disk. "
                             .formatted(longest, behind)
                     + explain(behind, reports));

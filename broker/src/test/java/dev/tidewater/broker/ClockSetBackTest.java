@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class ClockSetBackTest {
     @Test
-    @KnownBug(id = "clocks-2", failsWith = "the controller asks its leader again")
+    @KnownBug(id = "clocks-3", failsWith = "the controller asks its leader again")
     void aControllersBackoffEndsAlthoughItsClockIsSetRight() {
         long rightMs = 1_800_000_000_000L;
         long aheadMs = rightMs + Duration.ofDays(8).toMillis();

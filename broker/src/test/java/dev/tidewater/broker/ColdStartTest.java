@@ -136,6 +136,14 @@ class ColdStartTest {
     }
 
     @Test
+    void aBrokerThatRunsAndDoesNotFetchIsNotToBeGivenUp() {
+        assertThatThrownBy(
+                        () -> decide(2, Map.of(0, running(stoppedAt(30)), 1, running(stoppedAt(60)), 2, stoppedAt(30))))
+                .hasMessageContaining("restart brokers [0]")
+                .hasMessageNotContaining("go-on-without");
+    }
+
+    @Test
     void aLeadersFirstRecordAfterALongStopIsNoSignOfOldDisks() {
         Report elected = new Report("ours", false, null, new LogEnd(201, 2, 2, 9_000_000), 0, 2, Set.of());
         assertThat(starters(Map.of(0, elected, 1, stoppedAt(100), 2, stoppedAt(100))))

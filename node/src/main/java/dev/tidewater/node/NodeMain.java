@@ -2,6 +2,7 @@ package dev.tidewater.node;
 
 import dev.tidewater.broker.NativeCodecs;
 import dev.tidewater.broker.Parent;
+import dev.tidewater.broker.Restart;
 import dev.tidewater.kafka.FenceSelfTest;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Token;

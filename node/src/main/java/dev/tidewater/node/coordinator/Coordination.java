@@ -2,6 +2,7 @@ package dev.tidewater.node.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.broker.Restart;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.frontier.Aggregator;
 import dev.tidewater.core.coordinator.frontier.ExchangeBoard;
@@ -14,7 +15,6 @@ import dev.tidewater.kafka.Causes;
 import dev.tidewater.kafka.SourceLimits;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
-import dev.tidewater.node.Restart;
 import dev.tidewater.node.Retries;
 import dev.tidewater.node.Threads;
 import dev.tidewater.node.Waits;

@@ -1,5 +1,6 @@
 package dev.tidewater.node.coordinator;
 
+import dev.tidewater.broker.Restart;
 import dev.tidewater.core.coordinator.retention.PointCatalog;
 import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
 import dev.tidewater.core.message.WorkerMessage;
@@ -7,7 +8,6 @@ import dev.tidewater.core.plan.PaceLimits;
 import dev.tidewater.core.resize.Sizes;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.RecordWatch;
-import dev.tidewater.node.Restart;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.Tls;

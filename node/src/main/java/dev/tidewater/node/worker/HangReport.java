@@ -1,6 +1,7 @@
 package dev.tidewater.node.worker;
 
 import dev.tidewater.api.guard.Hang;
+import dev.tidewater.broker.Restart;
 import dev.tidewater.core.ledger.HungCall;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
@@ -10,7 +11,6 @@ import dev.tidewater.core.model.UsersText;
 import dev.tidewater.core.worker.Worker;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.KafkaLog;
-import dev.tidewater.node.Restart;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;

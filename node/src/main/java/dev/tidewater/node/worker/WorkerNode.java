@@ -3,9 +3,9 @@ package dev.tidewater.node.worker;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.guard.JobProcess;
+import dev.tidewater.broker.Restart;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.RecordWatch;
-import dev.tidewater.node.Restart;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.PlainTraffic;
 import dev.tidewater.node.config.Setting;

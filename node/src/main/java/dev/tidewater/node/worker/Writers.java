@@ -2,12 +2,12 @@ package dev.tidewater.node.worker;
 
 import dev.tidewater.api.guard.JobProcess;
 import dev.tidewater.api.guard.Limits;
+import dev.tidewater.broker.Restart;
 import dev.tidewater.core.model.Site;
 import dev.tidewater.core.model.VersionLoader;
 import dev.tidewater.core.worker.context.WorkerSettings;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.node.Cluster;
-import dev.tidewater.node.Restart;
 import dev.tidewater.node.Retries;
 import dev.tidewater.node.Threads;
 import dev.tidewater.node.config.Config;

@@ -1,4 +1,4 @@
-package dev.tidewater.node;
+package dev.tidewater.broker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

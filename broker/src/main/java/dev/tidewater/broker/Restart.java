@@ -1,4 +1,4 @@
-package dev.tidewater.node;
+package dev.tidewater.broker;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -28,7 +28,7 @@ public final class Restart {
     private final List<String> command;
 
     /// Takes the words as they were given. The JVM's own list has those of `@FILE` in it, which may be secrets.
-    Restart() throws IOException {
+    public Restart() throws IOException {
         String words = Files.readString(Path.of("/proc/self/cmdline"), ISO_8859_1);
         command = List.of(words.substring(0, words.length() - 1).split("\0", -1));
     }
