@@ -28,6 +28,23 @@ After a failure, or a set-up of over a second, a log opens one connection to tha
 
 A refused login cannot be told from a wrong password. So a node waits and says why, and a command fails if no broker has taken it.
 
+## Writers in the queue
+
+Once some writers had got their connections, the leader evicted the others, since "other workers can" reach the log. Each successor began at the queue's end with no connections, and could be evicted in its turn.
+
+A writer now reports that it advances in a queue, and is not evicted for its stall meanwhile. It says so for one set-up time-out after a connection whose first answer took over a second, and 20 times as long as its second.
+A slow link delays both answers, and a cut lets none through, so neither is excused.
+
+`connection-rate.py` allows 125 s. These are all runs of the comparison, on four cores of which the host stole up to half. Those of a pair ran at the same time.
+
+| Run | Before | With the report |
+|---|---|---|
+| At different times, with evictions not counted | 62 s | 75 s |
+| First pair | **180 s**, and 24 evictions for a stall | 99 s, and none |
+| Second pair | 78 s, and 5 evictions for a stall | 76 s, and none |
+
+A worker in the queue can still be judged slow. That cost one writer in the run of 99 s.
+
 ## Which cluster answers
 
 Comparing the id in answers about topics would have passed the script. But a leader's address can pass to another cluster too, and requests for offsets name their topic, as appends do before Kafka 4.1.

@@ -39,6 +39,10 @@ final class Connection {
     private long turnNs;
     private long setUpDueNs;
     private boolean hasDialled;
+    /// When the TCP handshake was seen to be over, or 0.
+    private long connectedNs;
+
+    private long offeredNs;
     private boolean isEstablished;
     private @Nullable ApiVersionsResponseData versions;
     private @Nullable Call<?> call;
@@ -135,6 +139,9 @@ final class Connection {
             setUpDueNs = turnNs + dialer.setUpTimeoutNs();
         }
         dialer.onWaiting(time.nowNs() - turnNs);
+        if (connectedNs == 0 && network.isConnected(this)) {
+            connectedNs = time.nowNs();
+        }
         if (time.reached(setUpDueNs)) {
             dialer.onTimeout();
             fail("it has not taken a new connection within socket.connection.setup.timeout.ms");
@@ -182,12 +189,14 @@ final class Connection {
         if (answer instanceof ApiVersionsResponseData offered) {
             Handshake.checkVersions(offered);
             versions = offered;
+            offeredNs = time.nowNs();
             write(Api.METADATA, Api.METADATA.versionAmong(offered), new MetadataRequestData().setTopics(List.of()));
             return;
         }
         network.onGreeted(((MetadataResponseData) answer).clusterId());
         isEstablished = true;
         establishedNs = time.exactNs();
+        dialer.onGreeted(offeredNs - connectedNs, time.nowNs() - offeredNs);
         dialer.onEstablished(this, time.nowNs() - turnNs);
         if (call != null) {
             start(call);

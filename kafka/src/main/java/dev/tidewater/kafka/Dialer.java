@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 /// time, as it does while the broker is slow to take them. See `journal/passing-trouble.md`.
 final class Dialer {
     private static final long SLOW_NS = SECOND;
+    /// More round trips than TLS and a login take together.
+    private static final int SET_UP_ROUND_TRIPS = 20;
 
     private final ConnectionSettings settings;
     private final LoopTime time;
@@ -21,6 +23,7 @@ final class Dialer {
     private int timeouts;
     private boolean isSlow;
     private long notBeforeNs;
+    private long queuingUntilNs;
     private @Nullable String failure;
 
     Dialer(ConnectionSettings settings, LoopTime time) {
@@ -65,6 +68,21 @@ final class Dialer {
         failure = null;
         failures = 0;
         timeouts = 0;
+    }
+
+    /// A broker that limits new connections is late with a socket's first answer alone, and a slow link with all.
+    ///
+    /// @param firstNs from the TCP handshake to the first answer
+    /// @param secondNs from then to the second answer
+    void onGreeted(long firstNs, long secondNs) {
+        if (firstNs > Math.max(SLOW_NS, SET_UP_ROUND_TRIPS * secondNs)) {
+            queuingUntilNs = time.nowNs() + settings.setUpTimeout().backoff(0) * MS;
+        }
+    }
+
+    /// Whether a socket has come through the broker's queue so lately that the next may still be in it.
+    boolean isQueuing() {
+        return time.nowNs() < queuingUntilNs;
     }
 
     void onTimeout() {

@@ -257,6 +257,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public boolean isQueuingForBroker() {
+        return routes.liveBrokers().stream().anyMatch(broker -> broker.dialer.isQueuing());
+    }
+
+    @Override
     public List<String> silentFollowers() {
         return offsets.silentFollowers();
     }

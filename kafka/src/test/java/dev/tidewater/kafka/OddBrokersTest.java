@@ -58,6 +58,27 @@ class OddBrokersTest {
     }
 
     @Test
+    void aLogThatHasComeThroughTheBrokersQueueSaysSoUntilItStopsAdvancing() {
+        try (KafkaLog log = KafkaLog.open(config)) {
+            broker.admission = new CompletableFuture<Void>().completeOnTimeout(null, 6, TimeUnit.SECONDS);
+            CompletableFuture<Long> end = log.endOffset(PARTITION);
+            assertThat(join(log, end)).isEqualTo(1);
+            assertThat(log.isQueuingForBroker()).isTrue();
+            log.await("the end of the excuse", Rig.TIMEOUT, () -> !log.isQueuingForBroker());
+        }
+    }
+
+    @Test
+    void aSlowLinkOrAShortWaitIsNoQueue() {
+        Dialer dialer = new Dialer(new ConnectionSettings(config), new LoopTime());
+        dialer.onGreeted(6 * LoopTime.SECOND, LoopTime.SECOND);
+        dialer.onGreeted(900 * LoopTime.MS, LoopTime.MS);
+        assertThat(dialer.isQueuing()).isFalse();
+        dialer.onGreeted(2 * LoopTime.SECOND, LoopTime.MS);
+        assertThat(dialer.isQueuing()).isTrue();
+    }
+
+    @Test
     void noSocketIsOpenedDuringTheBackOffAndNoCallWaitsForItsEnd() {
         try (Network network = networkWith(Map.of(
                 "reconnect.backoff.ms",

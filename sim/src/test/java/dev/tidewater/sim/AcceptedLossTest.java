@@ -296,6 +296,7 @@ class AcceptedLossTest {
                     0,
                     0,
                     false,
+                    false,
                     List.of(),
                     List.of(),
                     List.of(),

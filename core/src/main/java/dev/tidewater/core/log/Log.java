@@ -88,6 +88,11 @@ public interface Log {
         return false;
     }
 
+    /// Whether a broker that limits new connections has lately let one of this log's in, after a wait in its queue.
+    default boolean isQueuingForBroker() {
+        return false;
+    }
+
     /// The addresses of the followers for which the proof of an end has waited some seconds.
     default List<String> silentFollowers() {
         return List.of();

@@ -26,6 +26,7 @@ public sealed interface WorkerMessage {
     /// @param logStalledMs see [dev.tidewater.core.log.Log#stalledMs]
     /// @param logThrottledMs see [dev.tidewater.core.log.Log#throttledMs]
     /// @param hearsAllBrokers while its log is stalled, see [dev.tidewater.core.log.Log#hasHeardAllBrokers]
+    /// @param queuesForBroker while its log is stalled, see [dev.tidewater.core.log.Log#isQueuingForBroker]
     /// @param followed its bins that other writers own, for each lane that has some
     /// @param format the newest of the [dev.tidewater.core.model.Formats] that it reads
     /// @param coordinatorsFormat see [Link#coordinatorsFormat]
@@ -43,6 +44,7 @@ public sealed interface WorkerMessage {
             long logStalledMs,
             long logThrottledMs,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hearsAllBrokers,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean queuesForBroker,
             List<Followed> followed,
             List<Problem> problems,
             @Nullable List<SuspectFile> suspects,

@@ -231,6 +231,11 @@ public final class SplicedLog implements Log {
     }
 
     @Override
+    public boolean isQueuingForBroker() {
+        return log.isQueuingForBroker();
+    }
+
+    @Override
     public long stalledMs() {
         return log.stalledMs();
     }

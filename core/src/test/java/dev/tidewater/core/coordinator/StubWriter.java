@@ -58,6 +58,7 @@ public final class StubWriter {
     long logStalledMs;
     long logThrottledMs;
     boolean hearsAllBrokers;
+    boolean queuesForBroker;
     /// If it is set, the writer reports this disk, and that every bin of its lanes has a mebibyte.
     public long diskBytes;
     public long lagMs;
@@ -116,6 +117,7 @@ public final class StubWriter {
                 logStalledMs,
                 logThrottledMs,
                 hearsAllBrokers,
+                queuesForBroker,
                 followed,
                 problems,
                 List.of(),

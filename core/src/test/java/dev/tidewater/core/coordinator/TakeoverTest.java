@@ -379,6 +379,19 @@ class TakeoverTest {
     }
 
     @Test
+    void stalledWriterKeepsItsBinsWhileItAdvancesInABrokersQueue() {
+        Rig rig = Rig.running(2, 0);
+        rig.writer("w0").queuesForBroker = true;
+        rig.writer("w0").logStalledMs = 60_000;
+        rig.run(5_000);
+        assertThat(rig.records(Evicted.class)).isEmpty();
+
+        rig.writer("w0").queuesForBroker = false;
+        rig.run(1_000);
+        assertThat(rig.bins()).containsExactly(0, 248);
+    }
+
+    @Test
     void writerCutOffFromTheLogLosesItsBinsWithinThreeSeconds() {
         Rig rig = Rig.running(2, 0);
         for (int stalledMs = 100; stalledMs <= 2_700; stalledMs += 100) {

@@ -143,6 +143,7 @@ class LinkTest {
                 0,
                 0,
                 false,
+                false,
                 List.of(),
                 List.of(),
                 List.of(),

@@ -108,6 +108,10 @@ public final class FailureDetector {
     /// A writer that all brokers answer waits for Kafka, as its successor would. It is still evicted in the end, since
     /// a network can pass small requests and lose large ones.
     private long ownStallLimitMs(Member member, long nowMs) {
+        if (member.heartbeat().queuesForBroker()) {
+            // Its successor would begin at the end of that queue, with no connections.
+            return Long.MAX_VALUE;
+        }
         return Math.max(
                 STALLED_MS * member.patience(nowMs),
                 member.heartbeat().hearsAllBrokers() ? stalls.longestLimitMs() : 0);

@@ -75,6 +75,7 @@ public final class Member {
                 0,
                 0,
                 false,
+                false,
                 List.of(),
                 List.of(),
                 List.of(),

@@ -74,6 +74,7 @@ public final class Heartbeats {
                     stalledMs,
                     context.log().throttledMs(),
                     stalledMs > 0 && context.log().hasHeardAllBrokers(Math.min(stalledMs, LATELY_MS)),
+                    stalledMs > 0 && context.log().isQueuingForBroker(),
                     followed,
                     problems(lanes),
                     context.state().suspects(),
