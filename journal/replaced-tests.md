@@ -236,3 +236,12 @@ A model that had written none of these changes went by their diffs.
 |---|---|
 | `Verdict` gives a new layout the keyless rejects of the millisecond before its time | As strict. Such a reject must have ordinal 0 or follow that layout's output. Each record still belongs to one layout, and is compared with the model. |
 | `Verdict` lets misplaced records count while a source has more lanes than partitions | As strict, under a new rule. It demands the count then, and the reject at all other times. It also fails if any partition was added. |
+| `RenumberedBatchTest`'s expected failure for lanes-1 | **Another claim.** It now asserts Kafka's fault. Tidewater's part was to add partitions under running producers, and `JobRestoreTest`, the simulator and the outside check each fail if it does. |
+| `Restoring`'s producers no longer move to added partitions after a resize | As strict, under that rule. A restore still meets partitions that the operator has added, and chains are new. |
+| `all-faults.py` cancels a resize that is late | As strict. The run still fails. |
+| `ClockSetBackTest` | Unchanged, and still an expected failure. It now stands for clocks-3. |
+| The tests of helm-2 and stern-1, and `NexmarkJobTest` | Stricter. They demand the exact problem and its end, one more case, and the number of auctions. |
+| `ArchitectureTest` lets resizing use losses | Looser by that one dependency. |
+
+That reader also played 106 further scenes with `ResizeLossScene`, on the fix of [splice-2](bugs/splice-2.md). They had kills around the acceptance, two parts lost at once, or a second loss that could reach back before the first. All passed.
+The scene does not judge what an acceptance gives up, so this says nothing about [splice-4](bugs/splice-4.md).
