@@ -13,6 +13,7 @@ import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.resize.Splice;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;
@@ -23,45 +24,46 @@ import java.util.List;
 public final class FormerRecords {
     private static final byte[] ORIGIN_HEADER = Origin.HEADER.getBytes(UTF_8);
 
-    private record Former(Signer signer, LaneId lane, List<Long> rejectedTo) {}
+    private record Former(Signer signer, int stage, List<Long> rejectedTo) {}
 
     private final Graph graph;
     private final Stage stage;
+    private final Splice splice;
     private final Former[] formers;
 
     public FormerRecords(Layout layout, LaneId lane) {
         this.graph = layout.graph();
         this.stage = layout.stage(lane.stage());
+        this.splice = new Splice(layout, lane);
         this.formers = layout.spec().inheritance().formers().stream()
                 .filter(former -> former.topic().equals(stage.topic()))
                 .map(former -> new Former(
-                        new Signer(former.secret(), former.signedLanes()),
-                        new LaneId(former.stage(), lane.index()),
-                        former.rejectedTo()))
+                        new Signer(former.secret(), former.signedLanes()), former.stage(), former.rejectedTo()))
                 .toArray(Former[]::new);
     }
 
+    /// A record is judged by the partition in which it lies. Before an added lane's splice, that is another lane's.
     public boolean contains(LogRecord record) {
         for (Former former : formers) {
-            Slice header = record.header(ORIGIN_HEADER);
-            if ((header != null
-                            && Origin.read(header, former.signer(), former.lane(), record.key(), record.value())
-                                    != null)
-                    || wasRejected(former, record)) {
+            int index = splice.laneAt(record.offset()).index();
+            if (isCopy(former, index, record) || wasRejected(former, index, record)) {
                 return true;
             }
         }
         return false;
     }
 
-    /// An offset is negative before an added lane's splice. A former job may have had a lane of that number in its
-    /// annex, but never that record.
-    private boolean wasRejected(Former former, LogRecord record) {
-        int index = former.lane().index();
+    private static boolean isCopy(Former former, int index, LogRecord record) {
+        Slice header = record.header(ORIGIN_HEADER);
+        return header != null
+                && Origin.read(header, former.signer(), new LaneId(former.stage(), index), record.key(), record.value())
+                        != null;
+    }
+
+    private boolean wasRejected(Former former, int index, LogRecord record) {
         int lanes = former.rejectedTo().size();
         if (index >= lanes
-                || record.offset() < 0
-                || record.offset() >= former.rejectedTo().get(index)
+                || Splice.inPartition(record.offset()) >= former.rejectedTo().get(index)
                 || Control.isIn(record)) {
             return false;
         }

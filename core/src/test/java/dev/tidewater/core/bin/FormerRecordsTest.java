@@ -3,18 +3,37 @@ package dev.tidewater.core.bin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.Headers;
+import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Restoration;
 import dev.tidewater.core.resize.Annexed;
 import dev.tidewater.core.resize.Splice;
+import dev.tidewater.core.wire.Origin;
+import dev.tidewater.core.wire.Signer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /// The former job had two partitions and four lanes, and had rejected what it could up to offset 10.
 class FormerRecordsTest {
     private static final Restoration.Former FORMER =
             new Restoration.Former("in", 0, "former", 0, List.of(10L, 10L, 0L, 0L));
+    private static final Slice TEXT = Slice.of("text".getBytes(UTF_8));
+
+    private record Copy(long offset, long timestampMs, Slice key, Slice value, Slice origin) implements LogRecord {
+        @Override
+        public @Nullable Slice header(byte[] name) {
+            return new String(name, UTF_8).equals(Origin.HEADER) ? origin : null;
+        }
+
+        @Override
+        public Headers headers() {
+            return Headers.NONE;
+        }
+    }
 
     @Test
     void aLanePassesOverWhatTheFormerJobHasRejected() {
@@ -28,8 +47,19 @@ class FormerRecordsTest {
         assertThat(isPassedOver(3, 0)).as("in the new annex").isFalse();
     }
 
+    /// A worker of the former job can append a copy long after the restore.
+    @Test
+    void anAddedLaneKnowsAFormerJobsCopyBeforeItsSplice() {
+        ByteWriter origin = new ByteWriter();
+        new Origin(new LaneId(0, 0), 5, 1).write(origin, new Signer(FORMER.secret(), 0), new LaneId(0, 1), TEXT, TEXT);
+        FormerRecords records = new FormerRecords(Annexed.layout(2, 4, FORMER), new LaneId(0, 3));
+
+        assertThat(records.contains(new Copy(Splice.SHIFT + 20, 1, TEXT, TEXT, new Slice().set(origin))))
+                .isTrue();
+    }
+
     private static boolean isPassedOver(int lane, long offset) {
         return new FormerRecords(Annexed.layout(2, 4, FORMER), new LaneId(0, lane))
-                .contains(new OneBin.Event(offset, 1, Slice.of(new byte[0]), Slice.of("keyless".getBytes(UTF_8))));
+                .contains(new OneBin.Event(offset, 1, Slice.of(new byte[0]), TEXT));
     }
 }

@@ -10,7 +10,7 @@ import dev.tidewater.core.model.Restoration;
 import java.util.List;
 import java.util.Map;
 
-/// A restored job whose source, `in`, may have fewer partitions than lanes.
+/// A job that was restored with a lane for each partition of its source, `in`, and then resized.
 public final class Annexed implements Job {
     @Override
     public String name() {
@@ -41,7 +41,7 @@ public final class Annexed implements Job {
                         List.of(),
                         plain.annexesFor(2, lanes, _ -> partitions),
                         null,
-                        null));
+                        new Resizing(2, partitions, List.of(), Map.of(0, List.of()), null)));
         return new Layout(plain.graph(), plain.spec().restoredBy(start));
     }
 }
