@@ -30,7 +30,7 @@ The waits in [the resize's entry](resizing.md) were measured before this change,
 
 ## What is left
 
-- Adding partitions to a running job's source stops its bins, as it always has.
+- Adding partitions to a running job's source stops its bins, as it always has, but only after some seconds ([lanes-2](bugs/lanes-2.md)).
 - The race is Kafka's, and can meet a producer's first batches to any partition whose leader is not ready, as in a topic that has just been created. No reader can see a batch that was never logged, so the guarantees state it as a condition on producers.
 
 ## Runs

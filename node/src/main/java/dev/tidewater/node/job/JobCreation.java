@@ -89,7 +89,9 @@ public final class JobCreation {
             }
         } catch (LogGapException e) {
             throw new UserError(
-                    "The job cannot go on, because " + e.getMessage() + ". Run it anew under another name.", e);
+                    "The job cannot go on, because " + e.getMessage()
+                            + ". See 'A topic has been changed' in docs/troubleshooting.md.",
+                    e);
         }
         FenceSelfTest.run(kafka, name);
         StoreClaim.claim(job.store(config), job.id());

@@ -13,6 +13,7 @@ import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.core.worker.OfflineCut;
 import dev.tidewater.core.worker.TrialReplay;
 import dev.tidewater.kafka.Fencing;
+import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.KafkaLog;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
@@ -41,14 +42,16 @@ public final class OfflineSavepoint {
         Layout layout = cluster.layout();
         VersionStore versions = cluster.versions();
         cluster.demandMigrated();
-        try (KafkaLog log = KafkaLog.open(cluster.kafka().withFencing(Fencing.MARKER), CleanStop.PATIENCE);
-                Topics topics = Topics.open(cluster.kafka());
+        // A restore reads from their start any partitions that a source has gained since the job stopped.
+        KafkaConfig kafka = cluster.kafka().withGrowing(job.topics().keySet());
+        try (KafkaLog log = KafkaLog.open(kafka.withFencing(Fencing.MARKER), CleanStop.PATIENCE);
+                Topics topics = Topics.open(kafka);
                 CheckpointStore store = cluster.openStore();
                 CheckpointStore target = CheckpointStore.open(url)) {
             long ledgerEnd = topics.endOffsets(layout.clusterLedger().topic()).getFirst();
             StoredLedgers stored = new StoredLedgers(log, layout);
             Map<LaneId, LaneLedger> ledgers = layout.lanes().stream().collect(toMap(lane -> lane, stored::of));
-            if (!CleanStop.unrecorded(layout, cluster.kafka()).isEmpty()) {
+            if (!CleanStop.unrecorded(layout, kafka).isEmpty()) {
                 throw new UserError("The job is running, or was not stopped cleanly." + ADVICE);
             }
             SavepointWriter writer = new SavepointWriter(target, job.id());
