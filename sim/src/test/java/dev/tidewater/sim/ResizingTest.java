@@ -17,4 +17,17 @@ class ResizingTest {
         assertThat(Restoring.resizesFor(seed)).isTrue();
         assertThatCode(() -> new Restoring(seed, null).run()).doesNotThrowAnyException();
     }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aJobWithNoInputTakesOver(long seed) {
+        try (ResizeLossScene scene = new ResizeLossScene(seed, 5_000)) {
+            scene.stopProducers();
+            scene.passMs(20_000);
+            scene.resize(2);
+            scene.resize(1);
+
+            assertThat(scene.job().world().layout().spec().incarnation()).isEqualTo(3);
+        }
+    }
 }

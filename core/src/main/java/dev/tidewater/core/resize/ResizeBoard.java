@@ -37,6 +37,7 @@ public final class ResizeBoard {
     private volatile Report report = new Report(0, false, 0, null);
     private volatile @Nullable Takeover takeover;
     private volatile @Nullable ResizeBoard successor;
+    private volatile @Nullable Pause rehearsal;
 
     /// Says which board the job's successor has in this process, if it runs here.
     public void setSuccessor(@Nullable ResizeBoard its) {
@@ -45,6 +46,15 @@ public final class ResizeBoard {
 
     public @Nullable ResizeBoard successor() {
         return successor;
+    }
+
+    /// Tells the job's own aggregator which times its successor needs the sources to reach.
+    public void setRehearsal(@Nullable Pause pause) {
+        rehearsal = pause;
+    }
+
+    public @Nullable Pause rehearsal() {
+        return rehearsal;
     }
 
     public void post(Orders latest) {

@@ -16,6 +16,7 @@ import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.resize.Pause;
 import dev.tidewater.core.resize.SplicedLog;
 import dev.tidewater.core.wire.Signer;
 import java.util.HashMap;
@@ -49,6 +50,7 @@ public final class Aggregator {
     /// For each exchange, the sources among those whose time it follows.
     private final Map<Integer, List<SourceFrontier>> upstreamSources = new HashMap<>();
 
+    private final RehearsalTicks rehearsalTicks;
     private final Every rounds = new Every(1);
     private final Every expiries = new Every(1_000);
     private final Every notices = new Every(NOTICE_MS);
@@ -67,6 +69,8 @@ public final class Aggregator {
         this.log = SplicedLog.over(shared, layout, board.resize::takeover);
         this.clock = new AwakeClock(new AgreedClock(clock, log, board.workersTime));
         Signer signer = new Signer(layout.spec());
+        rehearsalTicks =
+                new RehearsalTicks(layout, log, signer, (stage, timeMs) -> want(sources.get(stage.index()), timeMs));
         Map<LaneId, Ticker> tickers = new HashMap<>();
         Function<LaneId, Ticker> tickerOf = id -> tickers.computeIfAbsent(
                 id,
@@ -220,7 +224,8 @@ public final class Aggregator {
         if (expiries.isDue(nowMs)) {
             awaited().forEach(exchange -> exchange.expireWants(nowMs));
         }
-        boolean worked = false;
+        Pause rehearsal = board.resize.rehearsal();
+        boolean worked = rehearsal != null && rehearsalTicks.advance(rehearsal, nowMs, presentMs());
         for (ExchangeFrontier exchange : awaited()) {
             worked |= exchange.round(board.intervalMs(), nowMs, presentMs());
         }

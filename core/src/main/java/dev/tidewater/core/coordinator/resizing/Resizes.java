@@ -42,9 +42,6 @@ import org.jspecify.annotations.Nullable;
 ///
 /// The driver does what needs the store or the job's record; see [#recorded].
 public final class Resizes {
-    /// A pause is lifted when output has waited so long for it.
-    private static final long PATIENCE_MS = 1_000;
-
     /// The rest after a pause in vain doubles up to so many times.
     private static final int MOST_DOUBLINGS = 5;
 
@@ -199,6 +196,7 @@ public final class Resizes {
         }
         Pause pause = run.pause();
         lanes.order(pause == null || pause.isRehearsal() ? null : pause, run.lastPause());
+        context.board().resize.setRehearsal(pause != null && pause.isRehearsal() ? pause : null);
         switch (run.state()) {
             case SAVING -> save(run);
             case FOLLOWING -> follow(run, exchange(run));
@@ -260,7 +258,7 @@ public final class Resizes {
                 && locating != null
                 && locating.ends().values().stream().allMatch(end -> end.state() == Future.State.SUCCESS)) {
             change(run.decided(takeoverAt(pause, locating)));
-        } else if (missed != null || wallMs - Math.min(firstStopMs, pause.wallMs()) > PATIENCE_MS) {
+        } else if (missed != null || wallMs - Math.min(firstStopMs, pause.wallMs()) > Pause.PATIENCE_MS) {
             if (!pause.isRehearsal()) {
                 restUntilMs = Savepoints.cutTimeMs(wallMs, Math.min(doublings++, MOST_DOUBLINGS));
             }
