@@ -40,7 +40,7 @@ public final class Splice {
     public void heed(@Nullable Takeover takeover) {
         if (takeover != null && isSilent()) {
             firstMs = takeover.timeMs(lane.stage());
-            end = end == Long.MAX_VALUE ? takeover.endFor(lane) : end;
+            end = end > 0 ? Math.min(end, takeover.endFor(lane)) : end;
         }
     }
 
