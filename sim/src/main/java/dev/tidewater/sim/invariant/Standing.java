@@ -33,7 +33,8 @@ public final class Standing {
             for (Stored record : brokers.partition(sink).records().reversed()) {
                 OutputPosition at =
                         OutputPosition.read(Slice.of(record.payload().headers().get(OutputPosition.HEADER)));
-                if (at.stage() == count.stage() && at.timeMs() < count.fromMs()) {
+                if (at.stage() == count.stage()
+                        && (record.offset() < count.fromOffset() || at.timeMs() < count.fromMs())) {
                     verdicts.put(new Place(sink, record.offset()), Verdict.STANDS);
                 } else if (at.stage() == count.stage() && at.bin() == count.bin()) {
                     verdicts.put(

@@ -5,11 +5,11 @@ import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.view.OutputCount;
 import dev.tidewater.core.ledger.Mark;
 import dev.tidewater.core.ledger.Marks;
+import dev.tidewater.core.ledger.OutputStart;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.resize.Takeover;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -40,14 +40,11 @@ final class OutputCounts {
 
     private static List<OutputCount> of(Layout layout, Lane lane) {
         Stage stage = layout.stage(lane.id().stage());
-        Takeover takeover = lane.ledger().takeover();
-        long fromMs = takeover != null
-                ? takeover.timeMs(stage.index())
-                : layout.spec().startMs() + 1;
         Marks marks = lane.ledger().counts();
         List<Partition> sinks = stage.sinks(lane.id().index());
         List<OutputCount> counts = new ArrayList<>();
         for (int sink = 0; sink < sinks.size(); sink++) {
+            OutputStart own = OutputStart.of(layout, lane.id(), lane.ledger(), sink);
             for (int bin = 0; bin < stage.binsPerLane(); bin++) {
                 Mark.Place place = marks.place(bin);
                 counts.add(new OutputCount(
@@ -57,7 +54,8 @@ final class OutputCounts {
                         stage.binNumber(lane.id().index(), bin),
                         marks.records(bin, sink),
                         place == null ? 0 : place.reachedMs(),
-                        fromMs));
+                        own.offset(),
+                        own.timeMs()));
             }
         }
         return counts;

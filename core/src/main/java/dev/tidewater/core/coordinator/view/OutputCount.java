@@ -5,5 +5,7 @@ package dev.tidewater.core.coordinator.view;
 ///
 /// @param bin as in an [dev.tidewater.core.wire.OutputPosition]
 /// @param reachedMs the bin's further output has no earlier logical time, so no earlier record will come to stand
-/// @param fromMs records of its stage with earlier times are from before a resize or a restore, and no count is of them
-public record OutputCount(String topic, int partition, int stage, int bin, long count, long reachedMs, long fromMs) {}
+/// @param fromOffset earlier records are from before a resize or a restore, and no count is of them
+/// @param fromMs the same holds for records of its stage with earlier times
+public record OutputCount(
+        String topic, int partition, int stage, int bin, long count, long reachedMs, long fromOffset, long fromMs) {}

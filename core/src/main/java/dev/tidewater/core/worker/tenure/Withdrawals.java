@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.ledger.OutputStart;
 import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.LaneId;
@@ -171,11 +172,11 @@ final class Withdrawals implements AutoCloseable {
                         requireNonNull(wait.nexts)[sink],
                         wait.tenure.timeMs(),
                         0)));
-        long ownFrom = context.layout().spec().startOffset(partition);
+        OutputStart own = OutputStart.of(context.layout(), lane, ledger, sink);
         return new Withdrawal(
                 context.log(),
                 partition,
-                (record, at) -> record.offset() >= ownFrom && !ledger.splice().isSilentAt(at.timeMs()),
+                (record, at) -> own.includes(record.offset(), at.timeMs()),
                 requireNonNull(ledger.rewinds().lastRollback())
                         .doubted()
                         .get(sink)
