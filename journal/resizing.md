@@ -26,6 +26,7 @@ It has its own ledgers, exchanges and checkpoints, and is otherwise an ordinary 
 - **Offsets before a splice are negative.** A lane's offsets must rise, and a new partition begins at 0. Raising the later offsets instead would have reached trimming, `verify`, savepoints and users' messages for good.
 - **The takeover** reuses the stop of a final savepoint, without its files. Both layouts pause at one time. When every bin of both has reached it, and the old ones' output is acknowledged, one record in the old cluster's ledger decides.
   If that takes over a second, the pause is lifted and tried again later. The successor first rehearses a pause alone, which is the test of whether it is level and warm.
+  It may not tick a source yet, so at first a job with no input never passed a rehearsal: 0 of 3 simulated runs took over in 100 s. The earlier simulated runs all had input. The former layout's aggregator now ticks the sources for it (`RehearsalTicks`).
 - **Each stage has its own time.** A bridge with an hour of lateness is an hour behind, and one time for all would stop the other sources for that hour. A later stage takes the least time of those that feed it.
 - **Sinks keep their partitions.** Lane 9 writes to partition 1, which is why lanes grow by whole multiples.
 

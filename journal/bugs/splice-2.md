@@ -23,3 +23,14 @@ The first version passed 18 runs that compared only state. `ResizeLossTest` now 
 - `--keep-state` asked where an annex's new records begin, which no operator can know. An annex has only copies, so it is read again from its last seal.
 - A loss in an annex ruled out the first state, although the former layout had never used the annex.
 - By reading: a cluster's ledger that had gone back to the dividing of the state would have had the leader divide again, over the checkpoints and the stored spec of the layout that had taken over.
+
+## Whose output is it?
+
+Ordinals begin again in a resized or restored job, so after a loss it has to know which of a sink's records are its own. There were two rules, and each was wrong in one case. `InheritedSinksTest` has both.
+
+| Rule | Where it failed |
+|---|---|
+| The counts went by logical time. | A restored lane rejects its first keyless records a millisecond before the savepoint's time. They were counted, but left out of the consumer's map. |
+| Withdrawals from a compacted sink went by the offset at which the job began. | A sink that has gone back to before that offset puts the job's own records there. After a second loss, a key kept the value of a lost input. |
+
+`OutputStart` is now the one rule. A restored job goes by offsets, and by time once a sink may have gone back to before its start. In that last case its keyless rejects from that one millisecond pass for its predecessor's, and so always stand.
