@@ -109,7 +109,7 @@ class DoctorVerdict {
             expect(Check.Claim.MOVES_END, "releases with no step, just " + when + " plans were lost", run -> {
                 var step = removeStep(run);
                 long lostMs = when.equals("after") ? Check.number(step, "cutMs") - Times.AHEAD_MS - 1 : Check.number(step, "endedMs") + 30_000;
-                run.damage().add(new Verdict.Damage(lostMs, lostMs, List.of(Verdict.CLUSTER_LEDGER)));
+                run.damage().add(new Verdict.Damage(lostMs, lostMs, List.of(run.ledger(0))));
             });
         }
         var misfits = Map.<String, Consumer<ObjectNode>>of(

@@ -37,6 +37,11 @@ final class Verdict {
                     Check.json(folder.resolve("layouts")), Check.json(folder.resolve("savepoints")),
                     Check.json(folder.resolve("job")).getFirst());
         }
+
+        /// A partition of the last layout's ledger. The first is the cluster's, and the lanes' follow.
+        String ledger(long partition) {
+            return "fleet.ledger" + (layouts.isEmpty() ? "" : layouts.getLast().get("suffix").asText()) + "-" + partition;
+        }
     }
 
     record Spot(String topic, Row.Place place) {
@@ -45,8 +50,6 @@ final class Verdict {
         }
     }
 
-    static final String CLUSTER_LEDGER = "fleet.ledger-0";
-    static final int BINS_OF_A_LANE = 32;
     static final long FOLLOWED_MS = 5000;
 
     final Check check = new Check();
@@ -298,7 +301,8 @@ final class Verdict {
 
     /// Whether the script put the bin's own ledger back to before the consumer had heard of this generation.
     boolean grantLost(Check.Position at) {
-        String ledger = at.bin().stage() == 0 ? ledger(at.bin().bin() / BINS_OF_A_LANE) : "a later stage's ledger";
+        long lane = Check.number(check.tenures.get(at.bin()).firstEntry().getValue(), "lane");
+        String ledger = at.bin().stage() == 0 ? run.ledger(lane + 1) : "a later stage's ledger";
         return run.damage.stream().anyMatch(damage -> damage.hit(ledger) && heard(damage, at.bin()).generation() < at.generation());
     }
 
@@ -306,7 +310,7 @@ final class Verdict {
     /// that part begins at the bin's last output before it.
     private boolean planless(JsonNode tenure) {
         long generation = Check.number(tenure, "generation"), toMs = Check.number(tenure, "toMs");
-        return run.damage.stream().filter(damage -> damage.logs.contains(CLUSTER_LEDGER)).anyMatch(damage -> {
+        return run.damage.stream().filter(damage -> damage.logs.contains(run.ledger(0))).anyMatch(damage -> {
             var last = heard(damage, Check.Bin.of(tenure));
             return last.generation() <= generation && generation < last.generation() + Check.GENERATIONS_SKIPPED
                     && last.timeMs() <= toMs && toMs <= damage.toMs + Times.AHEAD_MS;
@@ -330,10 +334,6 @@ final class Verdict {
                 .mapToLong(clock -> Math.abs(Check.number(clock, "offMs"))).filter(offMs -> offMs <= FOLLOWED_MS).sum();
     }
 
-    private static String ledger(long lane) {
-        return "fleet.ledger-" + (lane + 1);
-    }
-
     private static boolean admits(JsonNode tenure, Row row, Check.Position at) {
         int channel = Check.channel(row.topic());
         return at.ordinal() >= tenure.get("fromOrdinals").get(channel).asLong()
@@ -343,7 +343,7 @@ final class Verdict {
     /// Whether the script took the step's time from its lane's ledger. It does that only to the first stage's.
     private boolean forgotten(JsonNode step) {
         return Check.number(step, "stage") == 0 && run.damage.stream().anyMatch(damage ->
-                damage.logs.contains(ledger(Check.number(step, "lane")))
+                damage.logs.contains(run.ledger(Check.number(step, "lane") + 1))
                         && Check.number(step, "endedMs") >= damage.fromMs - Times.AHEAD_MS
                         && Check.number(step, "startedMs") <= damage.toMs + Times.AHEAD_MS);
     }

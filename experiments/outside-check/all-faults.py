@@ -18,14 +18,15 @@ from nodes import BROKERS, COORDINATORS, HERE, NODES, WORKERS, Cluster, addresse
 
 # The partitions that may go back, of which a loss takes one or two. With "all", the brokers' whole disks do.
 # So they do with "power", which also kills every node, so that only the store knows what there was.
+# The braces stand for the suffix of a later layout's topics.
 LOSSES = {
     "power": [],
     "all": [],
     "source": [f"fleet.telemetry-{i}" for i in range(4)],
     "sink": [f"fleet.scores-{i}" for i in range(4)],
-    "exchange": ["fleet.exchange.*-0", "fleet.exchange.*-1"],
-    "ledger": [f"fleet.ledger-{i}" for i in range(5)],
-    "plans": ["fleet.ledger-0"],
+    "exchange": ["fleet.exchange.*{}-0", "fleet.exchange.*{}-1"],
+    "ledger": [f"fleet.ledger{{}}-{i}" for i in range(5)],
+    "plans": ["fleet.ledger{}-0"],
 }
 # A wipe is a kill after which the node's disk is empty. After a rewind, it is some seconds old.
 CRASHES = [*itertools.product(["kill", "pause", "cut", "slow"], ["worker", "leader", "broker"]), ("wipe", "worker"), ("rewind", "worker")]
@@ -60,7 +61,7 @@ class Run:
         settings |= aimed.SETTINGS.get(args.aim, {})
         self.cluster = Cluster(args.release, folder / "cluster", settings | dict(s.split("=", 1) for s in args.set))
         self.over, self.problems, self.counts = threading.Event(), [], Counter()
-        self.phase, self.plans = "with no loss", {}
+        self.phase, self.plans, self.suffix = "with no loss", {}, ""
         self.lanes, self.bins, self.calmed, self.living = 4, 128, False, bool(args.life)
         self.pool, self.tasks = ThreadPoolExecutor(16), []
         # A node has one crash at a time, and so have the brokers together.
@@ -283,6 +284,7 @@ class Run:
         """Copies logs on all brokers at one moment, and puts them back once the job has answered later input."""
         home = self.cluster.folder
         patterns = rng.sample(LOSSES[kind], min(len(LOSSES[kind]), rng.choice([1, 2]))) if LOSSES[kind] else []
+        patterns = [pattern.format(self.suffix) for pattern in patterns]
         paths = [path for name in BROKERS for pattern in patterns for path in (home / name).rglob(pattern)]
         paths = paths if patterns else [home / name for name in BROKERS]
         from_ms = now_ms()

@@ -49,7 +49,7 @@ def restore(run):
             done = cluster.command("create", "--from", place)
         run.say("create --from:", done.stdout.strip())
         done.check_returncode()
-        run.note("layouts", {"fromMs": saved_ms, "lanes": run.lanes})
+        note_layout(run, saved_ms)
         run.plans.clear()
         cluster.start(*COORDINATORS, *WORKERS)
     outlast(run, "the restored job's output", lambda: run.answered_ms() > saved_ms + 10_000)
@@ -88,7 +88,14 @@ def resize(run, lanes, bins):
     outlast(run, "a resize to end", lambda: reached("DONE"))
     run.lanes, run.bins = lanes, bins
     run.plans.clear()
-    run.note("layouts", {"fromMs": until("the job's record", takeover_ms), "lanes": lanes})
+    note_layout(run, until("the job's record", takeover_ms))
+
+
+def note_layout(run, from_ms):
+    """The names of its topics end in a higher number than any before."""
+    ledgers = (path.name for name in BROKERS for path in (run.cluster.folder / name).rglob("fleet.ledger.*-0"))
+    run.suffix = f".{max(int(re.split('[.-]', name)[2]) for name in ledgers)}"
+    run.note("layouts", {"fromMs": from_ms, "lanes": run.lanes, "suffix": run.suffix})
 
 
 def takeover_ms():
