@@ -76,6 +76,9 @@ final class LaneOutputs implements AutoCloseable {
                                     && (found.offset() >= end || !endsAreOrdered))
                     .forEach(scope.verdict()::add);
             scope.verdict().outputs(sink.partition().topic(), sink.matched());
+            if (sink.firstMs() != Long.MIN_VALUE) {
+                scope.verdict().comparedFrom(sink.partition().topic(), sink.firstMs());
+            }
         }
         tenures.judgeOwners(ledgers.history(lane), scope.verdict());
     }

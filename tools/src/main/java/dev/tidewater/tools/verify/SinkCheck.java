@@ -9,7 +9,6 @@ import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.resize.Splice;
 import dev.tidewater.core.wire.OutputPosition;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,7 +37,7 @@ final class SinkCheck implements AutoCloseable {
     private final long firstMs;
 
     private final long[] sentBefore;
-    private final Splice splice;
+    private final FormerOutput former;
     private final TenureCheck.Writes writes;
     private @Nullable Finding stranger;
     private long expected;
@@ -57,7 +56,7 @@ final class SinkCheck implements AutoCloseable {
         this.partition = partition;
         this.patience = scope.patience();
         this.writes = writes;
-        this.splice = new Splice(layout, lane);
+        this.former = new FormerOutput(layout, stage, partition);
         cursor = scope.logs().open(partition, layout.spec().startOffset(partition));
         bins = new BinOutput[stage.binsPerLane()];
         firstMs = scope.saved().get().map(saved -> saved.firstMs(lane.stage())).orElse(Long.MIN_VALUE);
@@ -81,6 +80,11 @@ final class SinkCheck implements AutoCloseable {
 
     Partition partition() {
         return partition;
+    }
+
+    /// Earlier output is not compared. It is [Long#MIN_VALUE] if all is.
+    long firstMs() {
+        return firstMs;
     }
 
     long position() {
@@ -135,6 +139,7 @@ final class SinkCheck implements AutoCloseable {
         if (stranger != null) {
             findings.add(stranger);
         }
+        former.judge().ifPresent(findings::add);
         for (int bin = 0; bin < bins.length; bin++) {
             bins[bin]
                     .judge(partition + ", bin " + stage.binNumber(lane.index(), bin), beyondEnd)
@@ -166,7 +171,7 @@ final class SinkCheck implements AutoCloseable {
         if (position == null && restores(record)) {
             return;
         }
-        if (position != null && isAnothers(position)) {
+        if (position != null && isAnothers(record, position)) {
             return;
         }
         int bin = position == null ? -1 : position.bin() - stage.binNumber(lane.index(), 0);
@@ -212,11 +217,10 @@ final class SinkCheck implements AutoCloseable {
     }
 
     /// All stages write to the rejects, and after a resize several lanes may write to any partition. Each one's check
-    /// reads its own records there, and none reads those of a former layout.
-    private boolean isAnothers(OutputPosition position) {
+    /// reads its own records there, and leaves those of a former layout to [FormerOutput].
+    private boolean isAnothers(ConsumerRecord<byte[], byte[]> record, OutputPosition position) {
         if (position.stage() == stage.index()) {
-
-            return splice.isSilentAt(position.timeMs()) || isSiblings(position.bin());
+            return former.takes(record, position) || isSiblings(position.bin());
         }
         return layout.stages().stream()
                 .anyMatch(each -> each.index() == position.stage()

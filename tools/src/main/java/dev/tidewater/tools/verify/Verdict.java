@@ -1,5 +1,6 @@
 package dev.tidewater.tools.verify;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.TreeMap;
 ///
 /// @param inputs the records of sources that the reference took, bad ones included
 /// @param outputs for each sink, the records that equal the reference's
+/// @param comparedFromMs for each sink whose earlier output was not compared, the logical time from which all was
 /// @param forwards the records whose copy was found in their home lane
 /// @param handoffs the tenures that were released, one for each bin
 /// @param fellBack those of them that were not cut at an agreed time
@@ -19,6 +21,7 @@ import java.util.TreeMap;
 public record Verdict(
         long inputs,
         Map<String, Long> outputs,
+        Map<String, Long> comparedFromMs,
         long forwards,
         long tenures,
         long handoffs,
@@ -35,7 +38,8 @@ public record Verdict(
     public String report() {
         StringBuilder text = new StringBuilder(
                 String.format(Locale.ROOT, "%,14d inputs, %,d of them forwarded%n", inputs, forwards));
-        outputs.forEach((topic, count) -> text.append(String.format(Locale.ROOT, "%,14d equal in %s%n", count, topic)));
+        outputs.forEach((topic, count) ->
+                text.append(String.format(Locale.ROOT, "%,14d equal in %s%s%n", count, topic, stretchOf(topic))));
         text.append(String.format(
                 Locale.ROOT, "%,14d tenures; %,d handoffs, of which %,d fell back%n", tenures, handoffs, fellBack));
         if (trimmedLedgers > 0) {
@@ -51,17 +55,26 @@ public record Verdict(
                 + (passed() ? "PASSED: " + claim() : "FAILED: " + findings.size() + " findings, the earliest first");
     }
 
+    private String stretchOf(String topic) {
+        Long fromMs = comparedFromMs.get(topic);
+        return fromMs == null ? "" : ", from " + Instant.ofEpochMilli(fromMs) + " on";
+    }
+
     private String claim() {
         if (tenures == 0) {
             return "these outputs equal the reference";
         }
-        return "every output equals the reference, and every bin had one owner at a time"
-                + (trimmedLedgers > 0 ? " as far back as the ledgers reach" : "");
+        boolean isWhole = comparedFromMs.isEmpty();
+        return "every output " + (isWhole ? "" : "from those times on ")
+                + "equals the reference, and every bin had one owner at a time"
+                + (trimmedLedgers > 0 ? " as far back as the ledgers reach" : "")
+                + (isWhole ? "" : ". Earlier output was not compared");
     }
 
     /// Gathers the lanes' results, from any thread.
     static final class Builder {
         private final Map<String, Long> outputs = new TreeMap<>();
+        private final Map<String, Long> comparedFromMs = new TreeMap<>();
         private final List<Finding> findings = new ArrayList<>();
         private long inputs;
         private long forwards;
@@ -80,6 +93,10 @@ public record Verdict(
 
         synchronized void outputs(String topic, long count) {
             outputs.merge(topic, count, Long::sum);
+        }
+
+        synchronized void comparedFrom(String topic, long timeMs) {
+            comparedFromMs.merge(topic, timeMs, Math::max);
         }
 
         synchronized void forwards(long count) {
@@ -105,7 +122,15 @@ public record Verdict(
                     .sorted(Comparator.comparingLong(Finding::timeMs).thenComparing(Finding::where))
                     .toList();
             return new Verdict(
-                    inputs, new TreeMap<>(outputs), forwards, tenures, handoffs, fellBack, trimmedLedgers, ordered);
+                    inputs,
+                    new TreeMap<>(outputs),
+                    new TreeMap<>(comparedFromMs),
+                    forwards,
+                    tenures,
+                    handoffs,
+                    fellBack,
+                    trimmedLedgers,
+                    ordered);
         }
     }
 }

@@ -13,6 +13,7 @@ import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.load.Delays;
 import dev.tidewater.core.coordinator.losses.Losses;
 import dev.tidewater.core.coordinator.savepoints.Savepoints;
+import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.Formats;
@@ -20,6 +21,7 @@ import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.resize.Pause;
 import dev.tidewater.core.resize.ResizeBoard;
 import dev.tidewater.core.resize.ResizeRun;
@@ -35,6 +37,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Hands the job to a successor with other sizes. Each step is recorded in the cluster's ledger before anything acts on
@@ -45,7 +49,16 @@ public final class Resizes {
     /// The rest after a pause in vain doubles up to so many times.
     private static final int MOST_DOUBLINGS = 5;
 
-    private record Locating(Map<Integer, List<Progress>> bridged, Map<LaneId, CompletableFuture<Long>> ends) {}
+    private record Locating(
+            Map<Integer, List<Progress>> bridged,
+            Map<LaneId, CompletableFuture<Long>> ends,
+            Map<String, List<CompletableFuture<Long>>> sinkEnds) {
+        boolean isDone() {
+            return Stream.concat(
+                            ends.values().stream(), sinkEnds.values().stream().flatMap(List::stream))
+                    .allMatch(end -> end.state() == Future.State.SUCCESS);
+        }
+    }
 
     private final CoordinatorContext context;
     private final Layout layout;
@@ -254,9 +267,7 @@ public final class Resizes {
         }
         if (hasSuccessorReached && pause.isRehearsal()) {
             change(savepoints.isIdle() ? run.pausing(nextPause(run, false)) : run.in(State.FOLLOWING, null));
-        } else if (haveAllReached
-                && locating != null
-                && locating.ends().values().stream().allMatch(end -> end.state() == Future.State.SUCCESS)) {
+        } else if (haveAllReached && locating != null && locating.isDone()) {
             change(run.decided(takeoverAt(pause, locating)));
         } else if (missed != null || wallMs - Math.min(firstStopMs, pause.wallMs()) > Pause.PATIENCE_MS) {
             if (!pause.isRehearsal()) {
@@ -289,9 +300,9 @@ public final class Resizes {
                 .orElse(0);
     }
 
-    /// Notes how far the bridges have copied, and then where the sources end.
+    /// Notes how far the bridges have copied, and then where the sources and the sinks end.
     private Locating locate() {
-        Locating found = new Locating(new TreeMap<>(), new TreeMap<>());
+        Locating found = new Locating(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
         for (Lane lane : all) {
             Stage stage = layout.stage(lane.id().stage());
             if (stage.kind() == Stage.Kind.BRIDGE) {
@@ -306,7 +317,16 @@ public final class Resizes {
                                         .provenEnd(stage.partition(lane.id().index())));
             }
         }
+        layout.topics().stream()
+                .filter(topic -> topic.use() == Topic.Use.SINK)
+                .forEach(sink -> found.sinkEnds().put(sink.name(), provenEnds(sink)));
         return found;
+    }
+
+    private List<CompletableFuture<Long>> provenEnds(Topic topic) {
+        return IntStream.range(0, topic.partitions())
+                .mapToObj(index -> context.log().provenEnd(new Partition(topic.name(), index)))
+                .toList();
     }
 
     private static Takeover takeoverAt(Pause pause, Locating found) {
@@ -314,6 +334,10 @@ public final class Resizes {
         found.ends()
                 .forEach((lane, end) -> ends.computeIfAbsent(lane.stage(), _ -> new ArrayList<>())
                         .add(end.resultNow()));
-        return new Takeover(pause.timesMs(), ends, found.bridged());
+        Map<String, List<Long>> sinkEnds = new TreeMap<>();
+        found.sinkEnds()
+                .forEach((sink, each) ->
+                        sinkEnds.put(sink, each.stream().map(Future::resultNow).toList()));
+        return new Takeover(pause.timesMs(), ends, found.bridged(), sinkEnds);
     }
 }
