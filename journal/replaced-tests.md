@@ -203,7 +203,7 @@ A reader who had written none of these changes went through them.
 |---|---|---|
 | `whole-records/run kills` got a compaction lag of 60 s after it had failed with 20 s | The test was wrong, but half of it was dropped | It demanded exactly-once output after a stop beyond the lag, where the manual promises a halt. Whether the restart takes that long is chance: our one run with 20 s passed. The new scene `overdue` keeps the 20 s, stays down for longer, and demands the halt, its message and right tables after `accept-loss`. |
 | `outage` runs `verify` earlier | As strict | `verify` declines by design after an expiry, so the old scene could never pass. The outside model still judges the end. |
-| A compacted sink's missing landmark was excused at any age | **It hid real losses, and is changed** | A power cut just after a roll leaves a hole and keeps the log's end and epoch. A plain sink reports that. A compacted one did not, and its keys could keep old values for good. The leader now excuses only a landmark that is older than the topic's lag or `input-retention` (`HoleAtEndTest`). `verify` still excuses any. |
+| A compacted sink's missing landmark was excused at any age | **It hid real losses, and is changed** | A power cut just after a roll leaves a hole and keeps the log's end and epoch. A plain sink reports that. A compacted one did not, and its keys could keep old values for good. The leader now excuses only a landmark that is older than the topic's lag or `input-retention` (`HoleAtEndTest`). `verify` excused any for longer, and now has the same rule (`LossCheckTest`). It also excused a gap among young records, if their keys had later ones (`CompactionTest`). |
 | `services/tiered-history.py` declares its bridge's time | As strict | It declares what an old bridge had. The scene is otherwise the same, and its rig differs only in how it finds the release and keeps files. We compared the texts, and did not run it. |
 
 ## The scheduler, the beat and the move budget

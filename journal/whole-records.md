@@ -78,4 +78,4 @@ A job that uses none of this passes a few more branches for each event, and one 
   Accept the loss within the lag, or raise the lag. Otherwise a key gets a tombstone in place of a former value that Kafka has removed.
 - A restore can take over a compacted sink only if its stage's lanes are a multiple of the sink's partitions, which stay as they are.
 
-`verify` lets a record be missing from a compacted sink only if its offset is vacant, and if it is a tombstone or its key has a later record.
+`verify` lets a record be missing from a compacted sink only if its offset is vacant, and if it is a tombstone or its key has a later record. A gap behind the oldest restore point that follows a record younger than the lag is never excused, until a loss has been accepted.

@@ -19,6 +19,7 @@ import dev.tidewater.node.Retries;
 import dev.tidewater.node.Threads;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.http.Route;
+import dev.tidewater.node.job.CompactionLags;
 import dev.tidewater.node.job.JobRecord;
 import dev.tidewater.node.job.JobResize;
 import dev.tidewater.node.job.StoredAmendments;
@@ -67,7 +68,7 @@ final class Coordination implements AutoCloseable {
         new Janitor(cluster, loop, topics).start(threads);
         threads.start("coordinator", () -> {
             loop.run(
-                    TopicWatch.knowingCompactionLags(cluster, topics),
+                    CompactionLags.connectionOf(cluster, topics),
                     log -> new Coordinator(
                             name, cluster.layout(), settings, log, outbox, board, logbook, clock, planner::execute));
             restart.now();

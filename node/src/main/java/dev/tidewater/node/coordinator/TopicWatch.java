@@ -1,10 +1,8 @@
 package dev.tidewater.node.coordinator;
 
 import dev.tidewater.core.coordinator.Coordinator;
-import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Topic;
-import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.TopicSetup;
 import dev.tidewater.kafka.TopicState;
 import dev.tidewater.kafka.TopicTrimmer;
@@ -17,10 +15,7 @@ import dev.tidewater.node.job.JobRecord;
 import dev.tidewater.node.job.StoredAmendments;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
@@ -47,27 +42,6 @@ final class TopicWatch implements Runnable {
         this.loop = loop;
         this.topics = topics;
         this.stored = stored;
-    }
-
-    /// The job's connection, on which a compacted sink has lost any landmark that is gone before its time.
-    static KafkaConfig knowingCompactionLags(Cluster cluster, Topics topics) {
-        // A longer lag may be lowered to this at any time.
-        Duration most = cluster.config().get(Setting.INPUT_RETENTION);
-        Map<String, Duration> lags = new HashMap<>();
-        for (Topic sink : cluster.layout().topics().stream()
-                .filter(Topic::isCompactedSink)
-                .toList()) {
-            try {
-                Duration lag = new TopicSetup(topics)
-                        .inspect(sink, cluster.job().durability())
-                        .compactionLag();
-                lags.put(sink.name(), Collections.min(List.of(lag, most)));
-            } catch (KafkaException | LogGapException e) {
-                LOG.warn("The compaction lag of {} is taken to be input-retention: {}", sink.name(), e.toString());
-                lags.put(sink.name(), most);
-            }
-        }
-        return cluster.kafka().withCompactionLags(lags);
     }
 
     @Override

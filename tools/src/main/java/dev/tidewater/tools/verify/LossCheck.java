@@ -4,9 +4,11 @@ import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Outcome;
+import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.KafkaLog;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
+import dev.tidewater.node.job.CompactionLags;
 import dev.tidewater.node.job.StoredLogbook;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
@@ -27,19 +29,24 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param findings one for each loss that has not been accepted, even if nobody has noticed it yet
 /// @param stoppedMs see [Scope#stoppedMs]
-record LossCheck(List<Finding> findings, List<Logbook.Accepted> accepted, long stoppedMs) {
+record LossCheck(List<Finding> findings, List<Logbook.Accepted> accepted, long stoppedMs, Compaction compaction) {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
 
     static LossCheck run(Cluster cluster) throws IOException {
         List<Finding> changes = changedTopics(cluster);
         if (!changes.isEmpty()) {
-            return new LossCheck(changes, List.of(), Long.MAX_VALUE);
+            return new LossCheck(changes, List.of(), Long.MAX_VALUE, Compaction.ANYWHERE);
         }
-        Logbook logbook;
+        List<Logbook.Entry> entries;
         try (CheckpointStore store = cluster.openStore()) {
-            logbook = new Logbook(new StoredLogbook(store).readNow());
+            entries = new StoredLogbook(store).readNow();
         }
-        try (KafkaLog log = KafkaLog.open(cluster.kafka())) {
+        Logbook logbook = new Logbook(entries);
+        KafkaConfig connection;
+        try (Topics topics = Topics.open(cluster.kafka())) {
+            connection = CompactionLags.connectionOf(cluster, topics);
+        }
+        try (KafkaLog log = KafkaLog.open(connection)) {
             Map<Sighting, CompletableFuture<Boolean>> areLost = new LinkedHashMap<>();
             logbook.expected().forEach(seen -> areLost.put(seen, log.landmarks().isLost(seen)));
             log.await(
@@ -57,7 +64,8 @@ record LossCheck(List<Finding> findings, List<Logbook.Accepted> accepted, long s
         return new LossCheck(
                 logbook.open().stream().map(LossCheck::finding).toList(),
                 logbook.accepted(),
-                stop == null ? Long.MAX_VALUE : stop.timeMs());
+                stop == null ? Long.MAX_VALUE : stop.timeMs(),
+                Compaction.of(connection.compactable(), entries));
     }
 
     /// Why no run over the logs gives the job's right output, if that is so.

@@ -39,6 +39,7 @@ record Scope(
         AtomicReference<Optional<SavedStart>> saved,
         List<Logbook.Accepted> accepted,
         AtomicLong stoppedMs,
+        AtomicReference<Compaction> compaction,
         Map<LaneId, Rollbacks> rollbacks,
         CompletableFuture<Ends> ends,
         AtomicInteger newestVersion,

@@ -32,6 +32,7 @@ final class SinkCheck implements AutoCloseable {
     private final Duration patience;
     private final BinOutput[] bins;
     private final boolean isCompacted;
+    private final Compaction compaction;
 
     /// See [SavedStart].
     private final long firstMs;
@@ -44,9 +45,10 @@ final class SinkCheck implements AutoCloseable {
     private long found;
     private long nextOffset;
 
-    /// In a compacted sink, how many of the offsets before the next have no record.
+    /// In a compacted sink, how many of the offsets before the next have no record, where compaction may be the cause.
     private long vacancies;
 
+    private boolean isPastCompaction;
     private boolean gaveUp;
 
     SinkCheck(Scope scope, LaneId lane, Partition partition, TenureCheck.Writes writes) {
@@ -66,6 +68,7 @@ final class SinkCheck implements AutoCloseable {
                 .orElseGet(() -> new long[bins.length]);
         Rollbacks rollbacks = scope.rollbacksOf(lane);
         isCompacted = layout.graph().wiring().compacts(partition.topic());
+        compaction = scope.compaction().get();
         nextOffset = layout.spec().startOffset(partition);
         Arrays.setAll(bins, _ -> newBin(rollbacks));
     }
@@ -160,13 +163,14 @@ final class SinkCheck implements AutoCloseable {
     }
 
     private void passTo(long offset) {
-        vacancies += isCompacted ? offset - nextOffset : 0;
+        vacancies += isCompacted && !isPastCompaction ? offset - nextOffset : 0;
         nextOffset = offset;
     }
 
     private void onRecord(ConsumerRecord<byte[], byte[]> record) {
         passTo(record.offset());
         nextOffset++;
+        isPastCompaction = isPastCompaction || (isCompacted && compaction.endsAt(record));
         OutputPosition position = positionOf(record);
         if (position == null && restores(record)) {
             return;

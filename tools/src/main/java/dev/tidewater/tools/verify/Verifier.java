@@ -70,6 +70,7 @@ public final class Verifier {
                 new AtomicReference<>(Optional.empty()),
                 new ArrayList<>(),
                 new AtomicLong(Long.MAX_VALUE),
+                new AtomicReference<>(Compaction.ANYWHERE),
                 new ConcurrentHashMap<>(),
                 new CompletableFuture<>(),
                 new AtomicInteger(),
@@ -106,6 +107,12 @@ public final class Verifier {
     /// Has it expect all output from before a final savepoint's time, and none from then on.
     Verifier stoppingAt(long timeMs) {
         scope.stoppedMs().set(timeMs);
+        return this;
+    }
+
+    /// Has it excuse only those gaps in compacted sinks that this explains.
+    Verifier excusing(Compaction compaction) {
+        scope.compaction().set(compaction);
         return this;
     }
 

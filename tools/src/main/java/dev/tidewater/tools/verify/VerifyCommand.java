@@ -175,6 +175,7 @@ public final class VerifyCommand implements Callable<Integer> {
                             cluster.layout(), cluster.versions()::graph, logsOf(cluster, kafka), spool, shard, patience)
                     .after(past.accepted())
                     .stoppingAt(past.stoppedMs())
+                    .excusing(past.compaction())
                     .startingFrom(() -> Unchecked.get(cluster::openStore));
             if (savepoint != null) {
                 verifier = verifier.startingAt(savepoint);

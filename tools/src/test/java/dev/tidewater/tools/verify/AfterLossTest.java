@@ -134,9 +134,10 @@ class AfterLossTest {
     @Test
     void onlyGoingBackLeavesAReference() {
         Logbook.Accepted wentBack = accepted(1L, 3);
-        assertThat(new LossCheck(List.of(), List.of(wentBack), Long.MAX_VALUE).whyNoReference())
+        assertThat(new LossCheck(List.of(), List.of(wentBack), Long.MAX_VALUE, Compaction.ANYWHERE).whyNoReference())
                 .isEmpty();
-        assertThat(new LossCheck(List.of(), List.of(accepted(null, 3), wentBack), Long.MAX_VALUE).whyNoReference())
+        assertThat(new LossCheck(List.of(), List.of(accepted(null, 3), wentBack), Long.MAX_VALUE, Compaction.ANYWHERE)
+                        .whyNoReference())
                 .hasValueSatisfying(why -> assertThat(why).contains("kept its state", "in-0"));
     }
 
