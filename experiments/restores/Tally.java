@@ -7,6 +7,7 @@ import java.util.Objects;
 public class Tally implements Job {
     static final ValueState<Long> CHAIN = new ValueState<>("chain", Codecs.longs());
     static final MapState<Long, String> BALLAST = new MapState<>("ballast", Codecs.longs(), Codecs.strings());
+    static final BridgeTime OWN_TIME = BridgeTime.ownTimestamps(Duration.ofSeconds(2), BridgeTime.Late.REJECT);
 
     /// Runs beside the first job, with a new filter before its state, another formula, and sinks of its own.
     public static class Mended extends Tally {
@@ -15,8 +16,24 @@ public class Tally implements Job {
         }
 
         public void define(Flow flow, Params params) {
-            var events = flow.bridge("in", Codecs.strings(), Codecs.strings());
-            tally(flow, events.filter(value -> !value.endsWith("7")), "mended-", 37, 0);
+            tally(flow, events(flow).filter(value -> !value.endsWith("7")), "mended-", 37, 0);
+        }
+
+        KeyedStream<String, String> events(Flow flow) {
+            return flow.bridge("in", Codecs.strings(), Codecs.strings());
+        }
+    }
+
+    /// Takes its events at their own timestamps, so that it can be given a day of them.
+    public static class Daily extends Tally {
+        public void define(Flow flow, Params params) {
+            tally(flow, flow.bridge("in", Codecs.strings(), Codecs.strings(), OWN_TIME), "", 31, 0);
+        }
+    }
+
+    public static class MendedDaily extends Mended {
+        KeyedStream<String, String> events(Flow flow) {
+            return flow.bridge("in", Codecs.strings(), Codecs.strings(), OWN_TIME);
         }
     }
 
@@ -58,8 +75,7 @@ public class Tally implements Job {
                 .window("tens", Windows.tumbling(Duration.ofSeconds(10)), Aggregate.count())
                 .map(window -> window.startMs() + ":" + window.value())
                 .sink(sinks + "tens", Codecs.strings());
-        BridgeTime time = BridgeTime.ownTimestamps(Duration.ofSeconds(2), BridgeTime.Late.REJECT);
-        flow.bridge("dated", Codecs.strings(), Codecs.strings(), time)
+        flow.bridge("dated", Codecs.strings(), Codecs.strings(), OWN_TIME)
                 .process("dated", new Chain(factor, 0))
                 .sink(sinks + "dated-out", Codecs.strings());
     }
