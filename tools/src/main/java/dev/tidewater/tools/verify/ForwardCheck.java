@@ -214,6 +214,7 @@ final class ForwardCheck {
         BridgeShare share = stage.kind() == Stage.Kind.BRIDGE ? BridgeShare.of(scope.layout(), origin) : null;
         if (share == null) {
             Strays noted = new Strays.Spooled(scope.notes().strays(scope.spool(), origin, lane.index()));
+            passOverUpTo(noted, scope.lastCopied(lane, stage.partition(origin.index())));
             debts.put(origin, new Debt(stage, origin.index(), noted));
         } else if (share.feeds(lane.index())) {
             scope.ends()
@@ -222,6 +223,13 @@ final class ForwardCheck {
                     .forEach(from -> debts.put(
                             new LaneId(stage.index(), from.index()),
                             new Debt(stage, from.index(), new MergedStrays(scope, from, lane))));
+        }
+    }
+
+    /// A resize's savepoint may hold the copies of records that lie behind their own lane's cut.
+    private static void passOverUpTo(Strays strays, long lastSaved) {
+        for (Notes.Stray due = strays.peek(); due != null && due.offset() <= lastSaved; due = strays.peek()) {
+            strays.advance();
         }
     }
 
