@@ -14,7 +14,7 @@ public class Probe implements Job {
         var text = Codecs.strings();
         var rates = flow.sharedTable("rates", text, text);
         var registry = flow.keyedTable("registry", text, text, TableTime.loadedFirst());
-        var in = flow.source("in", text, text).records();
+        var in = flow.source("in", text, text, Partitioning.valueOf(params.text("partitioning", "ANY"))).records();
         var numbers = in.map(Received::value);
 
         var answers = numbers.process("chain", new Chain(true, rates));

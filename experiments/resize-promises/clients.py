@@ -13,7 +13,7 @@ def now_ms():
 
 
 class Clients:
-    def __init__(self, kafka):
+    def __init__(self, kafka, misplaces):
         self.config = {"bootstrap.servers": kafka, "log_level": 0}
         self.sent, self.got, self.places, self.faults, self.waits = defaultdict(list), defaultdict(list), {}, [], []
         self.consumer = Consumer(self.config | {"group.id": "live", "enable.auto.commit": False, "auto.offset.reset": "error",
@@ -21,7 +21,7 @@ class Clients:
         self.repeat(0, self.consume)
         java = {"partitioner": "murmur2_random"}
         refresh = lambda ms: {"topic.metadata.refresh.interval.ms": ms}
-        for name, config in {"eager": java | refresh(200), "crc": refresh(3_000)}.items():
+        for name, config in {"eager": java | refresh(200), "crc": refresh(3_000) | ({} if misplaces else java)}.items():
             self.repeat(0.06, self.events, self.producer(config), name, self.sent["in"])
         self.repeat(0.06, self.stale, self.producer(java), {})
         careful = self.producer(java | refresh(1_000) | {"transactional.id": "careful"})
@@ -84,7 +84,9 @@ class Clients:
 
     def follow(self, *sinks):
         topics = self.consumer.list_topics().topics
-        self.consumer.incremental_assign([TopicPartition(sink, index, 0) for sink in sinks for index in topics[sink].partitions])
+        known = {(each.topic, each.partition) for each in self.consumer.assignment()}
+        self.consumer.incremental_assign([TopicPartition(sink, index, 0) for sink in {*sinks, *(sink for sink, _ in known)}
+                                          for index in topics[sink].partitions if (sink, index) not in known])
 
     def consume(self):
         for record in self.consumer.consume(10_000, 0.05):
