@@ -6,7 +6,7 @@ from confluent_kafka.admin import (AclBinding, AclOperation, AclPermissionType, 
 
 OPEN, LOGIN, QUORUM = (f"127.0.0.1:{port}" for port in (16001, 16002, 16003))
 PLAIN = "org.apache.kafka.common.security.plain.PlainLoginModule required"
-SOURCES_AND_SINKS = "in", "out", "latest", "sums", "counts", "mixed", "owners", "fresh"
+SOURCES_AND_SINKS = "in", "out", "latest", "sums", "counts", "mixed", "owners", "fresh", "added", "hundreds", "second", "second-out"
 
 
 class SecuredKafka:
@@ -19,6 +19,7 @@ class SecuredKafka:
         (work / "broker.properties").write_text("\n".join([
             "node.id=0", "process.roles=broker,controller", f"controller.quorum.voters=0@{QUORUM}", f"log.dirs={work}/kafka",
             f"listeners=PLAINTEXT://{OPEN},SASL_PLAINTEXT://{LOGIN},CONTROLLER://{QUORUM}", "controller.listener.names=CONTROLLER",
+            "listener.security.protocol.map=PLAINTEXT:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT,CONTROLLER:PLAINTEXT",
             "sasl.enabled.mechanisms=PLAIN", f'listener.name.sasl_plaintext.plain.sasl.jaas.config={PLAIN} user_tidewater="trial";',
             "authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer", "super.users=User:ANONYMOUS",
             "offsets.topic.replication.factor=1", "transaction.state.log.replication.factor=1", "transaction.state.log.min.isr=1",
