@@ -162,6 +162,7 @@ These entries hold methods and findings more than choices.
 | [Restoring a savepoint](restoring.md) | A new job whose record names its first checkpoints, and an offline cut for a job whose time has leapt. |
 | [Resizing a running job](resizing.md) | A silent successor reads the same lanes, and takes over at a short pause. |
 | [More lanes without more partitions](annexes.md) | A source keeps its partitions, and further lanes lie in a topic of the job. |
+| [Annexes and losses, tried from outside](annexes-from-outside.md) | Real clusters lose records at each step of a resize, and clients count what was sent and received. |
 | [Where restores meet other features](successions.md) | Joins that began without their table, offsets that Kafka had given out again, and times to live that a restore forgot. |
 | [Going back after a loss](going-back.md) | Every lane returns to a restore point, stale writers are told by a header, and output is compared in bounded memory. |
 | [Keeping the state after a loss](keeping-state.md) | Only the bins that hold lost input stay where they are. The others go back, and what cannot be made again must be given up by name. |
