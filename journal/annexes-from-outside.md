@@ -29,4 +29,5 @@ In the next run there were 224 and 161 in two sinks, and none lay outside.
 - A job with an annex shows more lanes than its source has partitions, which invites an operator to add some. The job then stops, as it should, but `savepoint --final` had neither ended nor failed after 150 s. See [lanes-2](bugs/lanes-2.md).
 - While two clusters shared the four cores, the scenes `brokers` and `trimmed` of `experiments/resize-promises` failed, because a resize did not take over in 150 s. Their output was not judged.
 - A scene that was aimed at the failure detector found [stutter-1](bugs/stutter-1.md).
-- The first scene for brokers' restarts put all three brokers' clocks an hour ahead together, so the job's time leapt, and no further score came. One broker later shut down with no error in its log, and the cause is not known. The clocks now go ahead in turn.
+- The first scene for brokers' restarts put all three brokers' clocks an hour ahead together, so the job's time leapt, and no further score came. One broker later shut down with no error in its log, and the cause is not known.
+  With the clocks ahead in turn, all three brokers restarted themselves within 100 s. All 7,201 confirmed records were in the log once, and `verify` passed.
