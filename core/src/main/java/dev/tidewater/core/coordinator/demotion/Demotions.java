@@ -14,6 +14,8 @@ import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -70,6 +72,7 @@ public final class Demotions {
 
     private final ClusterLedger ledger;
     private final Roster roster;
+    private final Layout layout;
     private final Function<LaneId, Lane> lanes;
     private final Consumer<String> onReinstated;
     private final Clock clock;
@@ -89,6 +92,7 @@ public final class Demotions {
             CoordinatorContext context, Delays delays, Function<LaneId, Lane> lanes, Consumer<String> onReinstated) {
         this.ledger = context.ledger();
         this.roster = context.roster();
+        this.layout = context.layout();
         this.lanes = lanes;
         this.onReinstated = onReinstated;
         this.clock = context.clock();
@@ -193,6 +197,7 @@ public final class Demotions {
         boolean isShown = true;
         for (LaneId id : List.copyOf(owner.holdings().keySet())) {
             Lane lane = lanes.apply(id);
+            Stage stage = layout.stage(id.stage());
             BinSet rest = lane.isSettled()
                     ? owner.holding(id).newest().intersect(owner.holding(id).head())
                     : BinSet.EMPTY;
@@ -201,7 +206,7 @@ public final class Demotions {
                 if (!bins.isEmpty() && finding.successors().contains(standby) && roster.isResponsive(standby)) {
                     LOG.info(
                             "Handing bins {} of stage {} from {} to {}",
-                            bins,
+                            BinSet.of(bins.stream().map(bin -> stage.binNumber(id.index(), bin))),
                             id.stage(),
                             owner.worker(),
                             standby.worker());
