@@ -192,7 +192,8 @@ These entries hold methods and findings more than choices.
 | [The first speed work, timed whole](first-speed-work.md) | Vehicles' windows come a third sooner. A backlog shows no gain. |
 | [The cost of 0.2.0's fixes](cost-of-the-fixes.md) | None in T1, but later windows, and more harm to other keys in a takeover. That was [traced later](standbys.md). |
 | [Other costs](other-costs.md) | Starting, stopping, idling, `verify`, large records and one core. |
-| [An event's cost in a whole backlog](whole-backlog.md) | Long turns, cheaper coordinators and earlier promotion, but no batches by bin | About 8% more events per CPU-second, and 1.43 times Flink's. Three times was missed again. |
+| [An event's cost in a whole backlog](whole-backlog.md) | Long turns, cheaper coordinators and earlier promotion, but no batches by bin | About 8% more events per CPU-second, and 1.43 times Flink's in one run. Three times was missed again. |
 | [Slow starts](slow-starts.md) | What looked like a stalled move was `node start` giving up on a slow worker. |
 | [400 writers on one machine](many-writers.md) | Every output was right, but 32 cores were too few to count requests, and healthy writers were evicted. |
-| [48 workers on six brokers](six-brokers.md) | A question that needs separate machines. The run has not been made. |
+| [48 workers on six brokers](six-brokers.md) | Every output was right, with fewer requests. The p99 missed its target, on hosts that took much of the brokers' time. |
+| [0.5.0 timed against 0.4.0](timing-0.5.0.md) | Each run of both releases, in turn, and of Flink. |

@@ -4,7 +4,7 @@
 
 T1 asks for three times Flink's events per CPU-second. [Tuning in a harness](event-path.md) had not moved `bench T1-long`, so this work began with a profile of every thread in that benchmark.
 
-**The target is still missed. Tidewater does 1.43 times what Flink does,** in one run of both. The work below gained about 8%, which is within the spread of single runs.
+**The target is still missed. Tidewater does 1.43 times what Flink does,** in one run of both. [Three later runs](timing-0.5.0.md) gave only 0.90 to 1.27 times. The work below gained about 8%, which is within the spread of single runs.
 
 | T1-long on a 32-core machine that ran nothing else, in turn | Events per CPU-second | Its cores waited for the host, s |
 |---|--:|--:|
