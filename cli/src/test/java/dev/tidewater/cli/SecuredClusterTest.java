@@ -161,9 +161,14 @@ class SecuredClusterTest {
     }
 
     private void aKeyAndTheMetricsCanBeRead() throws Exception {
-        KeyView key = read(tidewater("key", "veh-00000001", "--json"), KeyView.class);
-        assertThat(key.worker()).isEqualTo("worker-0");
-        assertThat(key.values()).isNotEmpty();
+        // An owner gives no values while it is behind.
+        List<KeyView> answers = new ArrayList<>();
+        await(() -> {
+            answers.add(read(tidewater("key", "veh-00000001", "--json"), KeyView.class));
+            return answers.getLast().values() != null;
+        });
+        assertThat(answers).extracting(KeyView::worker).containsOnly("worker-0");
+        assertThat(answers.getLast().values()).isNotEmpty();
 
         List<String> metrics = new ArrayList<>();
         for (URI coordinator : cluster.config().get(Setting.API).subList(1, 3)) {
