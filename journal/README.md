@@ -179,6 +179,7 @@ These entries hold methods and findings more than choices.
 | [The check from outside](outside-check.md) | The promises, checked by a harness with none of Tidewater's classes. |
 | [All faults at once](all-faults.md) | The promises under load, through crashes, lost logs and wrong clocks together. |
 | [The check of jobs](job-check.md) | What job authors are promised, and which tests became looser. |
+| [Two test failures that were not reproduced](unexplained-test-failures.md) | Load and pauses changed neither test's result. |
 | [The tests that 0.5.0 replaced](replaced-tests.md) | Which are as strict, which changed on purpose, and which were weaker and hid a bug. |
 | [`verify` after a loss](verify-after-losses.md) | It judges the output that stands, declines where no reference exists, and holds bridged times to the manual's rule. |
 | [Upgrades that Kafka loses](lost-upgrades.md) | A rollback stands in for their records, so each version keeps its time. |

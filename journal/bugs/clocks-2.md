@@ -22,6 +22,16 @@
 Each was one run of `experiments/outside-check/clocks-set-right.py`, with three brokers and no load, on four busy cores. All were in sync 29 to 34 s after one clock's step, and 45 s after all three.
 There were five restarts for six steps, so the script probably ended before the last broker's turn.
 
+**Under load.** `all-faults.py` ran three times with the fix, at 400 events a second on four starved cores. Every output was right, and two runs failed otherwise.
+
+| Seed | Faults beside clocks and spoilt disks | Outputs | Own restarts | Result |
+|---|---|---|---|---|
+| 99101 | One crash at a time | 154,203 | 0 | Every promise was kept. One broker did not restart in the 98 s after its step, probably because the others were refilling their disks in turn. |
+| 93001 | Two crashes at a time, and all disks put back | 449,827 | 0 | **Failed** with "a broker stayed behind for two minutes". That broker marked itself as caught up after 58 s. The script's condition also needs a running job, and the cause was not traced. |
+| 99102 | None | 230,413 | 2 | It recovered, but **`MOVES_END` failed** for 40 bins of one demotion. The leader's log had wrong numbers for 32, which is fixed. The other 8 were released 719 ms after its line, while a broker was down, and the check allows 500. |
+
+A first try of 99102 ended before any fault, since its brokers started too slowly for `create`.
+
 **Seed 96004** of [the outside check](../release-check-0.5.0.md) is not explained by this. Its clocks had been behind, and the step forward that set them right ends such waits.
 
 **Tests.** `ClockStepTest`, `ColdStartTest.aBrokerThatRunsAndDoesNotFetchIsNotToBeGivenUp`, and that script.
