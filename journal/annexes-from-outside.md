@@ -2,6 +2,7 @@
 
 [Annexes](annexes.md) and [the way on after a loss around a resize](bugs/splice-2.md) had been checked mostly by the simulator, which shares the engine's rules.
 These scenes use real processes and librdkafka's clients. They work out the right values from what Kafka has acknowledged. Each result is of one run, on four cores of which the host stole up to half, so most runs used only Java's first compiler.
+All ran before the counts had `fromOffset`, and the script's use of that field has not been run.
 
 ## Losses
 
@@ -28,6 +29,7 @@ In the next run there were 224 and 161 in two sinks, and none lay outside.
 
 - A job with an annex shows more lanes than its source has partitions, which invites an operator to add some. The job then stops, as it should, but `savepoint --final` had neither ended nor failed after 150 s. See [lanes-2](bugs/lanes-2.md).
 - While two clusters shared the four cores, the scenes `brokers` and `trimmed` of `experiments/resize-promises` failed, because a resize did not take over in 150 s. Their output was not judged.
+  `secured` ran alone, and failed in the same way. Before that, its resize without Alter had failed as it should, and 87,776 records were right. `declared` was not run, so none of these four scenes has passed.
 - A scene that was aimed at the failure detector found [stutter-1](bugs/stutter-1.md).
 - The first scene for brokers' restarts put all three brokers' clocks an hour ahead together, so the job's time leapt, and no further score came. One broker later shut down with no error in its log, and the cause is not known.
   With the clocks ahead in turn, all three brokers restarted themselves within 100 s. All 7,201 confirmed records were in the log once, and `verify` passed.
