@@ -26,7 +26,11 @@ The engine needed no new rule. Producers with stale metadata had always been ser
 
 With four times the lanes, three quarters of the input is written to Kafka twice: 63,600 of 85,856 inputs in the run below. All input still passes through the first lanes, so a resize cannot relieve a source whose partitions are its limit.
 A source that declared `JAVA` also gets the latency of `ANY`. The way out of both is a final savepoint, partitions that the operator adds while the producers are stopped, and a restore.
-The waits in [the resize's entry](resizing.md) were measured before this change, and the cost of forwarding at that load has not been measured.
+Producers that place keys as Java does have a share of 1 - partitions / lanes of their records copied. Others have about 1 - 1 / lanes copied, with an annex or without.
+Each copy has its original's key and value, and a header with a name of 16 bytes and about 28 bytes of origin and signature. Those figures follow from the layout and the format.
+
+Stored bytes and thread CPU time have not been measured. `experiments/resizes/annex-cost` is written for that, but has no recorded run, since the machine was losing 30 to 50% of its processor time to its host.
+The waits in [the resize's entry](resizing.md) were measured before this change.
 
 ## What is left
 
@@ -41,7 +45,10 @@ The first attempt never got past dividing, because it asked Kafka whether the an
 The scene `kills` of `experiments/resizes` had all 597,754 outputs right, with all nodes killed at the takeover from 4 lanes to 16.
 
 Both ran before the simulator found a loss in this design (seed 546 of `ResizingTest`). A restore can now go back to fewer lanes, as from 6 to 2. After a resize to 6 again, an added lane took the copies before its splice
-for records that the first job's lane of that number had rejected, since their negative offsets lay below any bound. `FormerRecords` now leaves those alone.
+for records that the first job's lane of that number had rejected, since their negative offsets lay below any bound. That is [splice-3](bugs/splice-3.md).
 After that, 40 seeds with resizes, 60 with restores and 150 others passed.
 
 A restore at first refused a source to which the operator had added partitions. The scene `grown` of `experiments/restores` now takes that way, with kills, and all 228,290 outputs were right.
+
+At 09e910cb, 56 further seeds with resizes passed, every 50th from 100046, and so did the chain of seed 436. Six other chains had passed before the second fix of splice-3. A chain is costly: that of seed 436 took about five minutes of CPU time.
+The scene `annexed` of `experiments/resizes` has not run to its end. Its first version cancelled a resize so late that the takeover won. The second saw a cancelled resize leave no annex, and we ended it when its next resize could not catch up on the starved machine.
