@@ -61,6 +61,20 @@ In the wait of 5.2 s, brokers were still refusing appends to the 24 new partitio
 | 512 bins to 2,048 | 766 and 930 ms | 766 and 350 ms | 447 and 139 ms | 51 and 42 s |
 | The same, and 4 lanes to 16 | 979 and 1,147 ms | 676 and 619 ms | 334 and 262 ms | 46 and 40 s |
 
+## Checking a cancellation and a takeover
+
+The scenes took any failed resize for a cancelled one. They now demand that reason, the former topics and partitions, and a verdict of `verify` over all output.
+`verify` itself skipped every record that was timed before the takeover, and so would have passed a successor that sent such output again. The takeover now records where the sinks ended (`AfterResizeTest`).
+
+With both changes, `experiments/resizes/run kills` ran once, with 23% of its cores' time stolen. After the cancellation the job had its former topics, and `verify` found all 194,351 outputs equal.
+After the four resizes with kills, the model found all 989,781 outputs right. **The scene still failed,** because `verify` reported three lost copies.
+
+- We first suspected the kill of all nodes at the takeover. But the three records dated from the last resize's savepoint, and the broker's files held their copies.
+- Each lane is cut where it has read to. So a copy can lie before its lane's cut while its original lies behind its own, and `verify` asked for that copy again. It had allowed for this only in bridges.
+- It now passes over what the savepoint marks as copied (`SavedCopiesTest`), and passes on the same files. The whole scene has not been run again.
+
+The same check of a cancellation in `experiments/resize-promises`, which strikes while the new layout is running, has not been run.
+
 ## Not done
 
 - The leader divides all state alone, and begins again if it is replaced. `Division` has parts, which workers could share.

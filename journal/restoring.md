@@ -55,4 +55,6 @@ Windows and waiting records are brought back, since the engine knows what their 
 10.2 GiB in cells of 1 KiB went into 16 lanes and 1,024 bins in 36.3 s, with a heap of 512 MiB. Copying and syncing the same files took 31.9 s. That was one run, on four busy cores.
 The scratch file is not synced, and the machine had the memory to cache it.
 
+The mended code in that table began from a savepoint that was taken 20 s before the restore. The scene `day` does the same over 25 hours of input. It has never been run, so nothing shows yet that a whole day can be reprocessed.
+
 In the scene `leap`, all clocks were eight days ahead for a while. After the offline savepoint and the restore, windows had counted all 161,065 answers, and new events had their true times.

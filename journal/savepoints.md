@@ -46,7 +46,8 @@ against 471 to 519. The first three runs all allocated more with it, and the thr
 That is 0.69, 1.25 and 1.38 times, and the phases with a savepoint include the start of the command's own JVM. It shows no pause. It does not show that a savepoint stays within 1.25 times, which needs a quiet machine.
 
 Those runs rested for as long as the export had taken by the clock. On saturated cores that counted the wait for a core twice, and a final savepoint of 100 MB was written at about 1.5 MB/s, with output stopped.
-The export now rests for its thread's CPU time, and a final one neither rests nor lowers its priority. Waits for the store therefore earn no rest any more. The table has not been measured again since.
+The export now rests for its thread's CPU time, and a final one neither rests nor lowers its priority. Waits for the store therefore earn no rest any more. Neither the table nor that final savepoint has been measured again since.
+The checkpoint from which it is copied is still uploaded at a low priority. The savepoint of a resize is not final, since output goes on, and so keeps its low priority too.
 
 A cursor takes the snapshots of all its bins in one step, so a thread with tens of thousands of bins in one lane will show it. That was not timed.
 
