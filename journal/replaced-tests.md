@@ -245,3 +245,11 @@ A model that had written none of these changes went by their diffs.
 
 That reader also played 106 further scenes with `ResizeLossScene`, on the fix of [splice-2](bugs/splice-2.md). They had kills around the acceptance, two parts lost at once, or a second loss that could reach back before the first. All passed.
 The scene does not judge what an acceptance gives up, so this says nothing about [splice-4](bugs/splice-4.md).
+
+Three checks changed after that.
+
+| Check | Verdict |
+|---|---|
+| `verify` asks for no copy that a resize's savepoint holds | Sound, though it followed a failure. It passes over copies only up to the last one that the savepoint has from that partition. `SavedCopiesTest` has two cases that must fail. |
+| `OwnJobTest`'s producer has several requests in flight again | As strict. It waits for an added partition's leader, and no assertion was dropped. |
+| The outside check damages a later layout's own ledgers and exchanges | Stricter. It used to take those of the former layout. |
