@@ -34,3 +34,9 @@ Ordinals begin again in a resized or restored job, so after a loss it has to kno
 | Withdrawals from a compacted sink went by the offset at which the job began. | A sink that has gone back to before that offset puts the job's own records there. After a second loss, a key kept the value of a lost input. |
 
 `OutputStart` is now the one rule. A restored job goes by offsets, and by time once a sink may have gone back to before its start. In that last case its keyless rejects from that one millisecond pass for its predecessor's, and so always stand.
+
+## What was run
+
+With all of these fixes, `ResizeLossTest` passed its 16 fixed cases, of which one is splice-4's expected failure, and 16 drawn accidents (seeds 0 to 7 and 1000 to 1007). That is a small sample of the accidents that it can draw.
+On a real cluster, `experiments/resizes/losses` passed `before` and `after` once each. `during` and `twice` were not run on the final code.
+An earlier run of `before` was given up after its resize had not taken over for nine minutes. Its job has no input then, which [the rehearsal](../resizing.md) did not yet allow for, and the machine was starved too.
