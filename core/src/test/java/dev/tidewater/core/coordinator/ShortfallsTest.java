@@ -59,6 +59,24 @@ class ShortfallsTest {
                 .isZero();
     }
 
+    /// Each pause of a broker stalls the leader's log, but too briefly for an election.
+    @Test
+    @KnownBug(id = "stutter-1", failsWith = "the bins after a minute of pauses")
+    void aWorkerThatIsCutOffLosesItsBinsWhileAnotherBrokerKeepsPausing() {
+        Rig rig = Rig.running(2, 0);
+        MemoryLog log = rig.coordinators.get(rig.leader());
+        for (int pause = 1; pause <= 20; pause++) {
+            log.cutOff();
+            rig.run(1_500);
+            log.heal();
+            rig.writer("w0").logStalledMs = pause * 3_000 - 1_500;
+            rig.run(1_500);
+        }
+
+        assertThat(rig.leader().status().term()).isEqualTo(1);
+        assertThat(rig.bins()).as("the bins after a minute of pauses").containsExactly(0, 248);
+    }
+
     /// Each bin has a mebibyte.
     @Test
     void aTakeoverOverfillsNoDiskWhileAnotherHasRoom() {
