@@ -69,7 +69,7 @@ class ShortfallsTest {
             log.cutOff();
             rig.run(1_500);
             log.heal();
-            rig.writer("w0").logStalledMs = pause * 3_000 - 1_500;
+            rig.writer("w0").logStalledMs = pause * 3_000L - 1_500;
             rig.run(1_500);
         }
 
