@@ -253,3 +253,11 @@ Three checks changed after that.
 | `verify` asks for no copy that a resize's savepoint holds | Sound, though it followed a failure. It passes over copies only up to the last one that the savepoint has from that partition. `SavedCopiesTest` has two cases that must fail. |
 | `OwnJobTest`'s producer has several requests in flight again | As strict. It waits for an added partition's leader, and no assertion was dropped. |
 | The outside check damages a later layout's own ledgers and exchanges | Stricter. It used to take those of the former layout. |
+## A key's owner that is behind, and sinks that are given up
+
+A model that had written neither change read the code, and ran neither check.
+
+| Check | Verdict |
+|---|---|
+| `SecuredClusterTest` asks for a key until it gets values | As strict about the answer: every reply must name `worker-0`, and empty values fail at once. The wait grows from 3 s to 2 minutes. Null is the documented reply when the owner has not caught up in 3 s, and a worker itself sends it only if it has no copy of the bin. No wrong answer is hidden, but the failures' traces do not say which case occurred. |
+| `going-back/resized` excuses answers to lost input in announced spans | **Looser, by one effect of [splice-4](bugs/splice-4.md).** It excuses only lost input, in the named sink and span, and only from "answered, but not in the state". It prints their number as "unfit", so a pass with any of those shows that open bug. It trusts the command's spans, and checks neither their width nor that `--give-up` named the sink. |
