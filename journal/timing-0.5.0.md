@@ -3,6 +3,27 @@
 Old and new took turns on a 32-core machine that ran nothing else, with a new seed for each run and files in memory. The old release is 21973102. Every output was checked, and right.
 The machine's host had other tenants, so each table says how long its cores waited for the host during a run.
 
+## The fleet's shape
+
+The commands were `./tidewater bench P1` and `F1-peak`, each with `--seconds 10 --extra-warm-up 10`. Latencies are p99, in ms.
+
+| | 0.4.0 | cc6f4eae |
+|---|--:|--:|
+| **P1.** Waited for the host, s | 11, 1, 5 | 13, 17, 25 |
+| Scores, steady | 38.4, 19.7, 24.3 | 22.0, 20.1, 20.1 |
+| In the move alone | 29.7, 21.4, 25.9 | 27.1, 25.3, 25.5 |
+| Alerts | 67, 47, 65 | 49, 49, 50 |
+| Vehicles' windows | 1,712, 926, 1,712 | 418, 404, 373 |
+| Fleets' windows | 2,146, 1,008, 1,794 | 786, 746, 680 |
+| Bins without a warm standby | 645, 239, 372 | 0, 0, 0 |
+| **F1-peak.** Waited for the host, s | 8, 9, 7 | 10, 8, 7 |
+| The longest wait of the lost keys | 2,982, 1,466, 4,424 | 836, 799, 823 |
+| Under 50 ms again, s | 5, 3, 13 | 1, 1, 1 |
+| Other keys | 59, 132, 158 | 24, 24, 27 |
+
+Windows and takeovers are clearly quicker, and scores are within the old runs' spread.
+Three runs of P1 at 3addfe6f, on another day, were better: 18.3, 18.4 and 18.2 when steady, and 25.5, 23.8 and 21.1 in the move, though the fleets' windows reached 2.25x in one. The two commits were not timed in turn, so we cannot say whether the code or the host differs.
+
 ## A backlog
 
 The command was `./tidewater bench T1-long`, with `--peer flink` for the new release.
