@@ -35,3 +35,14 @@ The table gives the outputs that were checked, for the fleet job and then for th
 | 0.4.0 | 167,765 and 47,849 | 226,629 and 66,878 |
 
 The bridge of 0.1.0 needs `migrate`, so that job is stopped in the rolling scene too. `verify` passed for the jobs of 0.4.0. For the others it failed, and listed only the old misplaced records described above.
+
+## The run at cc6f4eae
+
+The four rolling upgrades passed, with the same verdicts of `verify`. The other eight scenes were not run. [The list of runs](script-runs.md) has two that were ended halfway, and a failure of the scene `migration` at an earlier commit.
+
+| From | Outputs of the fleet job | Outputs of the job with a bridge |
+|---|--:|--:|
+| 0.1.0 | 823,238 | 201,125 |
+| 0.2.0 | 710,456 | 174,462 |
+| 0.3.0 | 541,301 | 109,957 |
+| 0.4.0 | 667,214 | 132,827 |
