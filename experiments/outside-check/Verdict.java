@@ -317,11 +317,12 @@ final class Verdict {
         });
     }
 
-    /// The bin's latest output that the consumer had when the script copied the logs.
+    /// The bin's latest output in the last layout that the consumer had when the script copied the logs.
     private Check.Position heard(Damage damage, Check.Bin bin) {
         var order = Comparator.comparingLong(Check.Position::generation).thenComparingLong(Check.Position::timeMs);
         return heard.computeIfAbsent(damage, _ -> run.live.stream()
                         .filter(row -> !row.topic().equals(Row.INPUT) && row.seenUs() / 1000 < damage.fromMs).map(Check.Position::of)
+                        .filter(at -> layoutAt(at.timeMs()) == run.layouts.size())
                         .collect(Collectors.toMap(Check.Position::bin, at -> at, BinaryOperator.maxBy(order))))
                 .getOrDefault(bin, new Check.Position(bin, 0, 0, 0));
     }
