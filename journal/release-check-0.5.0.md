@@ -1,34 +1,69 @@
 # The outside check of 0.5.0
 
-**The check was not repeated on the release's last commit.** A model that wrote none of the product's code made five runs of [all-faults.py](../experiments/outside-check/README.md) on earlier commits.
-Only two left a verdict on their output, both with `any`. Neither had an unexplained loss or a wrong answer. Each run had four cores of a busy machine, and none was repeated. Their records are gone.
+A model that wrote none of the product's code ran [all-faults.py](../experiments/outside-check/README.md). The tables have every run that it made.
 
-| Seed | Commit | Partitioning | Beside crashes, wrong clocks and moves | Inputs | Outputs | Result |
-|---|---|---|---|--:|--:|---|
-| 96001 | 369a91ea | any | All brokers' disks and two ledgers put back | 552,720 | 858,081 | Kept. This was the script before its additions. |
-| 96002 | 369a91ea | java | A savepoint, a restore and a resize | | | Unjudged. All three ended, but the script then misread the job's record. |
-| 96003 | 369a91ea | any | A restore, a resize to 224 bins, slow nodes, old disks and librdkafka | 728,769 | 1,138,898 | It failed `ONE_OWNER` eight times. The same record passed once the checker was changed. |
-| 96004 | ff291b0d | java | A savepoint and a restore | | | Unjudged. The restore was refused, because only two of three brokers were up. |
-| 97001 | Not noted | java | A final savepoint, among other steps | | | **Failed.** The final savepoint did not end in time on saturated cores. |
+**On cc6f4eae, every promise was kept with both partitionings,** under load and moves, through crashes, wrong clocks and two lost logs.
+**A resize under those faults did not end in time** in most runs. No run had an unexplained loss or a wrong answer.
 
-| Promise | What was seen |
-|---|---|
-| Acknowledged input is saved, and counts once | It held in both judged runs, apart from 19,778 inputs that the script took from all replicas. |
-| Output is in order and equals the reference, also under failures | It held in both. A score waited for up to 86 s. |
-| A bin has one owner | It held in 96001, and in 96003 after the change below. |
-| A move completes or rolls back | It held for 136 and 142 steps. In 96003 those are only the last layout's. |
-| A wrong clock deletes nothing and takes no time ahead | It held in both. |
-| A loss is reported, and going back is exact | It held in 96001. |
-| A savepoint is exact, and a restore or resize keeps all state | It held in 96003, whose final savepoint had 26,172 counters and windows. |
-| The job recovers by itself | It held in both judged runs. Run 96004 leaves a doubt. |
-| A move at most doubles p99 | Latency could not be judged on this machine. |
+The machine was virtual and shared. *Stolen* is the part of the run's cores that its host took away. Inputs are those that Kafka acknowledged, and outputs those that stand.
+"Late" means that a recovery or a step missed the script's two minutes, which fails the run. All other claims held in such a run unless its row says otherwise. No limit was changed.
 
-**The eight faults of 96003.** A restored job's first rejects had the savepoint's time less one millisecond, in the first bin of each lane, where records with no key go.
-The checker went by time, took them for the former job's, and saw ordinals start again. Their contents were right. It now gives such a reject to the new layout from ordinal 0 on.
-Nobody else has read that change. A consumer that tells the two jobs apart by the savepoint's time would make the same mistake.
+## Runs of cc6f4eae
 
-**The missing broker of 96004 was not traced.** Broker 2 had been slow and eight days behind, and broker 0 seven seconds behind. The restore gave up over a minute after those faults had ended, and no broker was killed meanwhile.
-That may be [clocks-2](bugs/clocks-2.md). The script wrongly went on to start nodes, and now stops there.
+| Seed | Partitioning | Steps asked for | Lost | Cores | Stolen | Inputs | Outputs | Result |
+|---|---|---|---|--:|--:|--:|--:|---|
+| 99001 | any | | A sink, all disks | 6 | 10% | 743,440 | 1,130,542 | Kept, through 42 crashes, 12 wrong clocks and 226 steps of moves. |
+| 99002 | java | | The cluster's ledger, a source | 6 | 10% | 662,076 | 1,021,771 | Kept, through 39 crashes, 12 wrong clocks and 252 steps. |
+| 99003 | any | `savepoint bins` | | 6 | 22% | 688,023 | 1,079,087 | **Late.** The leader could not divide the state: [clocks-4](bugs/clocks-4.md). |
+| 99004 | java | `lanes restore` | | 6 | 17% | 495,611 | 774,012 | **Late.** The new layout had followed for 79 s without taking over. That was not traced. |
 
-**Not checked.** `DoctorVerdict` was not run, so its eight new corruptions are untried, and nothing yet shows that the new checks catch planted faults.
-No judged run added lanes, lost a log after a resize, or had a savepoint that is not final. `resize-promises` was not run. The script's README lists what it never reaches.
+A late resize is cancelled, and its run makes no further step and loses no log. A score waited for up to 101 s in 99001, and 47 s in 99002, which includes the time in which a loss was open.
+
+## Earlier runs
+
+Each had four cores. The records of the first five are gone.
+
+| Seed | Commit | Partitioning | Beside crashes, wrong clocks and moves | Stolen | Inputs | Outputs | Result |
+|---|---|---|---|--:|--:|--:|---|
+| 96001 | 369a91ea | any | All disks and two ledgers lost | | 552,720 | 858,081 | Kept. This was the script before it had `--life`, slow nodes and librdkafka. |
+| 96002 | 369a91ea | java | A savepoint, a restore and a resize | | | | Unjudged. All three ended, but the script then misread the job's record. |
+| 96003 | 369a91ea | any | A restore, and a resize to 224 bins | | 728,769 | 1,138,898 | It failed `ONE_OWNER` eight times. The same record passed once the checker was changed. |
+| 96004 | ff291b0d | java | A savepoint and a restore | | | | Unjudged. **The restore was refused,** because only two of three brokers were up. |
+| 97001 | Not noted | java | A final savepoint, among other steps | | | | **Late.** The final savepoint was too slow on saturated cores. It no longer rests. |
+| 98001 | bab0f14c | any | A savepoint, and a resize to 8 lanes | | 764,191 | 1,197,200 | **Late.** The resize took over only after the input had ended. The other claims held once the checker was given that takeover's time. |
+| 98002 | bab0f14c | java | A sink lost | 38% | 1,392,751 | 2,209,002 | **Late** three times, and two steps were still pending at the end. The job fell 465 s behind. |
+| 98003 | 85386c73 | java | A resize to 8 lanes, lightly | 33% | 116,211 | 214,760 | **Late.** The new layout had followed for 64 s. |
+| 98004 | 6ca9c0be | any | A restore, then a source and two ledgers lost, lightly | 17% | 281,503 | 508,621 | Kept. |
+| 97001 | 187fa400 | java | A savepoint, and a resize to 8 lanes | 32% | 1,274,861 | 2,004,096 | **Late** in the resize's savepoint and in settling, with workers up to 155 s behind. **One release matched no step.** |
+
+"Lightly" is `--rate 400 --crashes 1`. Commit 85386c73 was bab0f14c with the faster final savepoint. In the last four runs, the cores were idle for only 1 to 6% of the time.
+The first steps of 97001 had not been noted, so its repeat asked for `savepoint lanes restore`. It never reached the final savepoint that it was to try.
+
+## What it found
+
+- **A demotion's log line had the wrong bins.** It numbered them within their lane, so "bins 0" of 97001 was bin 8 of its stage, whose release then matched nothing. That was mended in cc6f4eae.
+- **A coordinator whose clock had been ahead could not resize:** [clocks-4](bugs/clocks-4.md).
+- **The missing broker of 96004 was not traced.** Broker 2 had been slow and eight days behind, and broker 0 seven seconds behind. The restore gave up over a minute after those faults had ended, and no broker was killed meanwhile.
+
+## Where the check was wrong
+
+| Seed | Fault | Change |
+|---|---|---|
+| 96003 | A restored job's first rejects of records with no key had the savepoint's time less one millisecond. The checker took them for the former job's, and saw ordinals start again. | Such a reject belongs to the new layout from ordinal 0 on. |
+| 96004 | The script went on after the refused restore. | It stops there. |
+| 98001 | The resize took over after the script had given up, so the checker knew of no second layout and reported over a million faults. | A late resize is cancelled. The run still fails. |
+| By reading | After a restore or a resize, the script would have taken the former layout's ledger. | It takes the present one's. |
+| By reading | The excuses for a lost ledger compared generations of different layouts. | Only the last layout's output counts. |
+
+Another model read the changes for 96003, for 98001 and for the former ledger, and found them as strict. The last one has had no second reader. It changes nothing in a run without a restore or a resize.
+
+## Planted faults
+
+`DoctorVerdict` made 45 corruptions of the record of 98004, and **the checker noticed 44.** Those include all eight that concern savepoints and layouts.
+
+It missed a step that was removed 30 s before a planted loss of plans. By the record, the step's release fits a later step to the same worker, which had fallen back and so may have any later cut.
+That step's own release then lies where the planted loss excuses it, since the job was far behind. So `MOVES_END` can miss a release without a step shortly before plans are lost. That was left as it is.
+
+## Not checked
+
+Latency could not be judged on this machine, so nothing here says that a move at most doubles p99. `resize-promises` was not run. The script's README lists what it never reaches.
