@@ -3,7 +3,7 @@
 A model that wrote none of the product's code ran [all-faults.py](../experiments/outside-check/README.md). The tables have every run that it made.
 
 **On cc6f4eae, every promise was kept with both partitionings,** under load and moves, through crashes, wrong clocks and two lost logs.
-**A resize under those faults did not end in time** in most runs. No run had an unexplained loss or a wrong answer.
+**All four of its runs with a resize failed,** because the resize did not take over in time. No run had an unexplained loss or a wrong answer.
 
 The machine was virtual and shared. *Stolen* is the part of the run's cores that its host took away. Inputs are those that Kafka acknowledged, and outputs those that stand.
 "Late" means that a recovery or a step missed the script's two minutes, which fails the run. All other claims held in such a run unless its row says otherwise. No limit was changed.
@@ -16,8 +16,11 @@ The machine was virtual and shared. *Stolen* is the part of the run's cores that
 | 99002 | java | | The cluster's ledger, a source | 6 | 10% | 662,076 | 1,021,771 | Kept, through 39 crashes, 12 wrong clocks and 252 steps. |
 | 99003 | any | `savepoint bins` | | 6 | 22% | 688,023 | 1,079,087 | **Late.** The leader could not divide the state: [clocks-4](bugs/clocks-4.md). |
 | 99004 | java | `lanes restore` | | 6 | 17% | 495,611 | 774,012 | **Late.** The new layout had followed for 79 s without taking over. That was not traced. |
+| 97001 | java | `savepoint lanes restore` | | 8 | 38% | 650,617 | 1,019,508 | **Late.** The new layout had followed for 103 s. **`MOVES_END` failed 22 times,** through [a fault of the checker](#a-fault-that-the-checker-still-has). |
+| 99005 | any | `restore bins` | | 8 | 34% | 1,027,639 | 1,618,841 | **Late.** The final savepoint took 47 s and the restore was exact, but the resize's savepoint took 156 s. |
 
-A late resize is cancelled, and its run makes no further step and loses no log. A score waited for up to 101 s in 99001, and 47 s in 99002, which includes the time in which a loss was open.
+A late resize is cancelled, and its run makes no further step and loses no log. Lack of processor time is the likely cause in the last three, but no run on a quiet machine has shown that.
+A score waited for up to 101 s in 99001, and 47 s in 99002, which includes the time in which a loss was open.
 
 ## Earlier runs
 
@@ -37,7 +40,7 @@ Each had four cores. The records of the first five are gone.
 | 97001 | 187fa400 | java | A savepoint, and a resize to 8 lanes | 32% | 1,274,861 | 2,004,096 | **Late** in the resize's savepoint and in settling, with workers up to 155 s behind. **One release matched no step.** |
 
 "Lightly" is `--rate 400 --crashes 1`. Commit 85386c73 was bab0f14c with the faster final savepoint. In the last four runs, the cores were idle for only 1 to 6% of the time.
-The first steps of 97001 had not been noted, so its repeat asked for `savepoint lanes restore`. It never reached the final savepoint that it was to try.
+The first steps of 97001 had not been noted, so its repeats asked for `savepoint lanes restore`. Neither repeat reached the final savepoint that it was to try.
 
 ## What it found
 
@@ -62,8 +65,15 @@ Another model read the changes for 96003, for 98001 and for the former ledger, a
 `DoctorVerdict` made 45 corruptions of the record of 98004, and **the checker noticed 44.** Those include all eight that concern savepoints and layouts.
 
 It missed a step that was removed 30 s before a planted loss of plans. By the record, the step's release fits a later step to the same worker, which had fallen back and so may have any later cut.
-That step's own release then lies where the planted loss excuses it, since the job was far behind. So `MOVES_END` can miss a release without a step shortly before plans are lost. That was left as it is.
+That step's own release then lies where the planted loss excuses it, since the job was far behind. So `MOVES_END` can miss a release without a step shortly before plans are lost.
+
+## A fault that the checker still has
+
+The same loose match gave the 22 faults of 97001 on cc6f4eae. Each of those releases has a completed step with its worker and its very cut.
+In the two bins that were traced, a demotion's release had taken a step that fell back 90 s later, and the checker then dropped the steps in between.
+Trying an exact cut first, and then a demotion, should mend that. That was not built.
 
 ## Not checked
 
+On cc6f4eae, no run reached a resize's takeover. No run at all lost a log after a resize, or judged `java` with added lanes.
 Latency could not be judged on this machine, so nothing here says that a move at most doubles p99. `resize-promises` was not run. The script's README lists what it never reaches.
