@@ -19,7 +19,8 @@ The machine was virtual and shared. *Stolen* is the part of the run's cores that
 | 97001 | java | `savepoint lanes restore` | | 8 | 38% | 650,617 | 1,019,508 | **Late.** The new layout had followed for 103 s. **`MOVES_END` failed 22 times,** through [a fault of the checker](#a-fault-that-the-checker-still-has). |
 | 99005 | any | `restore bins` | | 8 | 34% | 1,027,639 | 1,618,841 | **Late.** The final savepoint took 47 s and the restore was exact, but the resize's savepoint took 156 s. |
 
-A late resize is cancelled, and its run makes no further step and loses no log. Lack of processor time is the likely cause in the last three, but no run on a quiet machine has shown that.
+A late resize is cancelled, and its run makes no further step and loses no log. Lack of processor time was the first guess for the last three. To test that, 99004 was run once more, by one of the authors, on 16 cores. The whole machine lost 29% to its host, and was busy for the first three minutes.
+**It was late again,** with all 756,840 outputs right, so this is an open bug, [splice-6](bugs/splice-6.md).
 A score waited for up to 101 s in 99001, and 47 s in 99002, which includes the time in which a loss was open.
 
 ## Earlier runs

@@ -21,6 +21,7 @@ The scripts of brokers-3, 7 and 9, connectors-2, 5 to 7 and 9 to 11, jobs-16 and
 
 - **`unequal-tails` could not set up its fault at first,** since no broker died with a batch of its own. Its second run did, and passed.
 - **The first upgrades from 0.3.0 and 0.4.0 were ended halfway,** because four at once overloaded eight cores. Neither had failed by then. Their second runs passed.
+- **The four stopped upgrades were begun, and ended after three minutes,** since they starved other checks. They count as not run.
 - **No script that depends on chance has its three clean runs.** brokers-1, 5 and 8 and history-4 have one each. brokers-6, history-1 and guards-2 have none.
 - `timestamp-type-reset.py` counted 2,182 window results where about 750 are due, and 5,335 answers where 3,000 are. That fits a job which is still catching up after its restart, and `verify` passed.
 
