@@ -19,7 +19,10 @@ public final class Rules {
     /// Those of Tidewater 0.5.0.
     public static final int FIFTH = 5;
 
-    public static final int NEWEST = FIFTH;
+    /// Those of Tidewater 0.6.0.
+    public static final int SIXTH = 6;
+
+    public static final int NEWEST = SIXTH;
 
     private static final ScopedValue<Integer> DEFINING = ScopedValue.newInstance();
     private static final Map<ClassLoader, Integer> OF_JARS = Collections.synchronizedMap(new WeakHashMap<>());

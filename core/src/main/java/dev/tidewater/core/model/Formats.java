@@ -10,7 +10,8 @@ public final class Formats {
     public static final int THIRD = 3;
     public static final int FOURTH = 4;
     public static final int FIFTH = 5;
-    public static final int NEWEST = FIFTH;
+    public static final int SIXTH = 6;
+    public static final int NEWEST = SIXTH;
 
     private Formats() {}
 
