@@ -109,7 +109,7 @@ final class ExactInput extends SimpleModule {
         });
     }
 
-    private static boolean isDate(Class<?> type) {
+    static boolean isDate(Class<?> type) {
         return Date.class.isAssignableFrom(type) || Calendar.class.isAssignableFrom(type);
     }
 

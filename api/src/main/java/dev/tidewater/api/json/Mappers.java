@@ -1,6 +1,7 @@
 package dev.tidewater.api.json;
 
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
@@ -26,12 +27,13 @@ import java.util.function.Function;
 /// Jackson's settings under each of the [Rules].
 final class Mappers {
     /// Reads what Tidewater 0.1.0 stored, and is used for nothing else.
-    static final ObjectMapper FIRST = common(new JsonMapper()).build();
+    static final ObjectMapper FIRST = common(new JsonMapper(factory().build())).build();
 
     /// That of the rules before the fourth. Jobs replay their input with this, so what it does must never change.
     static final ObjectMapper SECOND = strict(JsonMapper::new)
             .addModule(new Times(Rules.FOURTH - 1))
             .addModule(new ExactInput(false))
+            .addModule(PatternedDates.module(Rules.FOURTH - 1))
             .build();
 
     static final ObjectMapper FOURTH = exact(Rules.FOURTH, JsonMapper::new).build();
@@ -46,12 +48,13 @@ final class Mappers {
         return strict(kind)
                 .addModule(new Times(rules))
                 .addModule(new ExactInput(true))
+                .addModule(PatternedDates.module(rules))
                 .addModule(WholeMaps.module())
                 .addModule(WholeTimestamps.module());
     }
 
     private static JsonMapper.Builder strict(Function<JsonFactory, JsonMapper> kind) {
-        return common(kind.apply(JsonFactory.builder()
+        return common(kind.apply(factory()
                         .streamReadConstraints(StreamReadConstraints.builder()
                                 .maxNestingDepth(Nesting.LIMIT)
                                 .build())
@@ -66,6 +69,13 @@ final class Mappers {
                 .defaultLeniency(false)
                 .withCoercionConfigDefaults(all -> all.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail))
                 .addModule(new SimpleModule("names").addKeySerializer(String.class, new WholeNames()));
+    }
+
+    /// A factory has one table of the names that it has read. By default it fails when many of them have like hashes,
+    /// so
+    /// a record's fate would depend on all that the process has read before.
+    private static JsonFactoryBuilder factory() {
+        return new JsonFactoryBuilder().disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW);
     }
 
     /// Jackson writes half of a surrogate pair in a map's key, but does not read it back.

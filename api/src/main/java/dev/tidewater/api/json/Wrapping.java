@@ -1,0 +1,26 @@
+package dev.tidewater.api.json;
+
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.DeserializationConfig;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.Module;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import java.util.function.BiFunction;
+
+/// Makes modules that put a reader of their own around Jackson's. That of a module which is added later lies further
+/// in.
+final class Wrapping {
+    private Wrapping() {}
+
+    /// For objects and plain values, but not for enums, arrays, containers or optionals.
+    static Module ofReaders(String name, BiFunction<JsonDeserializer<?>, BeanDescription, JsonDeserializer<?>> wrap) {
+        return new SimpleModule(name).setDeserializerModifier(new BeanDeserializerModifier() {
+            @Override
+            public JsonDeserializer<?> modifyDeserializer(
+                    DeserializationConfig config, BeanDescription type, JsonDeserializer<?> standard) {
+                return wrap.apply(standard, type);
+            }
+        });
+    }
+}
