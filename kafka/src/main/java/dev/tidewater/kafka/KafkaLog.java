@@ -4,6 +4,7 @@ import static dev.tidewater.kafka.LoopTime.MS;
 
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Beat;
+import dev.tidewater.core.log.Cleanup;
 import dev.tidewater.core.log.Cost;
 import dev.tidewater.core.log.FenceMemory;
 import dev.tidewater.core.log.Landmark;
@@ -46,6 +47,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     private final TransactionMarkers transactionMarkers;
     private final FenceWatch fences;
     private final BrokerLimits limits;
+    private final Cleanups cleanups;
 
     private KafkaLog(KafkaConfig config) {
         bootstrap = config.bootstrap();
@@ -63,6 +65,7 @@ public final class KafkaLog implements Log, AutoCloseable {
             throw e;
         }
         limits = new BrokerLimits(routes, time);
+        cleanups = new Cleanups(routes, time);
         DirectMarkers direct = new DirectMarkers(routes);
         transactionMarkers = new TransactionMarkers(routes, time, direct);
         fences = new FenceWatch(
@@ -216,6 +219,16 @@ public final class KafkaLog implements Log, AutoCloseable {
     @Override
     public void recountPartitions() {
         routes.refreshSoon();
+    }
+
+    @Override
+    public String topicId(String topic) {
+        return routes.route(new Partition(topic, 0)).topicId.toString();
+    }
+
+    @Override
+    public @Nullable Cleanup cleanup(String topic) {
+        return cleanups.of(topic);
     }
 
     @Override

@@ -41,6 +41,17 @@ public interface Log {
     /// Has that question asked again now.
     default void recountPartitions() {}
 
+    /// What tells a topic from any other that has had its name, once [#partitions] is known. It never changes, since a
+    /// log stops reading a topic that has been made again.
+    default String topicId(String topic) {
+        return topic;
+    }
+
+    /// A topic's settings as they were a few seconds ago, or null while they are being asked for.
+    default @Nullable Cleanup cleanup(String topic) {
+        return Cleanup.COMPACTED;
+    }
+
     /// The brokers' limits as they were a few seconds ago.
     default FenceMemory fenceMemory() {
         return FenceMemory.KAFKA_DEFAULTS;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Beat;
+import dev.tidewater.core.log.Cleanup;
 import dev.tidewater.core.log.Cost;
 import dev.tidewater.core.log.FenceMemory;
 import dev.tidewater.core.log.Header;
@@ -213,6 +214,16 @@ public final class SplicedLog implements Log {
     @Override
     public void recountPartitions() {
         log.recountPartitions();
+    }
+
+    @Override
+    public String topicId(String topic) {
+        return log.topicId(topic);
+    }
+
+    @Override
+    public @Nullable Cleanup cleanup(String topic) {
+        return log.cleanup(topic);
     }
 
     @Override

@@ -1,0 +1,90 @@
+package dev.tidewater.kafka;
+
+import static dev.tidewater.kafka.LoopTime.MS;
+import static dev.tidewater.kafka.LoopTime.SECOND;
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.log.Cleanup;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/// Asks for topics' [Cleanup] settings, but only while somebody wants to know them.
+final class Cleanups {
+    private static final long LIFE_NS = 2 * SECOND;
+    private static final long RETRY_NS = 500 * MS;
+    private static final List<String> NAMES = List.of(
+            TopicConfig.CLEANUP_POLICY_CONFIG,
+            TopicConfig.RETENTION_MS_CONFIG,
+            TopicConfig.RETENTION_BYTES_CONFIG,
+            TopicConfig.DELETE_RETENTION_MS_CONFIG);
+
+    /// @param cleanup null while the answer is awaited
+    private record Known(@Nullable Cleanup cleanup, long untilNs) {}
+
+    private final Routes routes;
+    private final LoopTime time;
+    private final Map<String, Known> byTopic = new HashMap<>();
+    private int turn;
+
+    Cleanups(Routes routes, LoopTime time) {
+        this.routes = routes;
+        this.time = time;
+    }
+
+    @Nullable
+    Cleanup of(String topic) {
+        Known known = byTopic.get(topic);
+        if (known != null && time.nowNs() < known.untilNs) {
+            return known.cleanup;
+        }
+        byTopic.put(topic, new Known(null, time.nowNs() + RETRY_NS));
+        List<Broker> live = List.copyOf(routes.liveBrokers());
+        if (!live.isEmpty()) {
+            turn = (turn + 1) % live.size();
+            ask(live.get(turn), topic);
+        }
+        return null;
+    }
+
+    private void ask(Broker broker, String topic) {
+        var resource = new DescribeConfigsResource()
+                .setResourceType(ConfigResource.Type.TOPIC.id())
+                .setResourceName(topic)
+                .setConfigurationKeys(NAMES);
+        broker.settings.submit(new Call<>(
+                Api.SETTINGS,
+                new DescribeConfigsRequestData().setResources(List.of(resource)),
+                answer -> answer.results().stream()
+                        .filter(result -> !Api.isTransient(Errors.forCode(result.errorCode())))
+                        .forEach(result -> byTopic.put(topic, new Known(read(result), time.nowNs() + LIFE_NS))),
+                () -> {}));
+    }
+
+    /// A refusal lists no settings.
+    private static Cleanup read(DescribeConfigsResponseData.DescribeConfigsResult result) {
+        Map<String, String> told = new HashMap<>();
+        result.configs().stream()
+                .filter(setting -> setting.value() != null)
+                .forEach(setting -> told.put(setting.name(), setting.value()));
+        if (!told.keySet().containsAll(NAMES)) {
+            return Cleanup.UNTOLD;
+        }
+        ToLongFunction<String> number = name -> Long.parseLong(requireNonNull(told.get(name)));
+        String policy = requireNonNull(told.get(TopicConfig.CLEANUP_POLICY_CONFIG));
+        boolean expires = policy.contains(TopicConfig.CLEANUP_POLICY_DELETE)
+                && (number.applyAsLong(TopicConfig.RETENTION_MS_CONFIG) >= 0
+                        || number.applyAsLong(TopicConfig.RETENTION_BYTES_CONFIG) >= 0);
+        return new Cleanup(
+                policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT) && !expires,
+                number.applyAsLong(TopicConfig.DELETE_RETENTION_MS_CONFIG));
+    }
+}
