@@ -46,7 +46,7 @@ final class AcceptLossCommand extends ClusterAction {
             names = "--counts",
             description =
                     "After an acceptance, lists how many records each bin has given each sink. A record stands if it"
-                            + " is the last with its stage, bin and ordinal, and that ordinal is below the count.")
+                            + " is the last with its incarnation, stage, bin and ordinal, and that ordinal is below the count.")
     boolean counts;
 
     @Option(
@@ -109,10 +109,11 @@ final class AcceptLossCommand extends ClusterAction {
             sayJsonLines(all);
             return;
         }
-        Table table = new Table("SINK", "PARTITION", "STAGE", "BIN", "COUNT", "REACHED");
+        Table table = new Table("SINK", "PARTITION", "INCARNATION", "STAGE", "BIN", "COUNT", "REACHED");
         all.forEach(each -> table.row(
                 each.topic(),
                 each.partition(),
+                each.incarnation(),
                 each.stage(),
                 each.bin(),
                 each.count(),

@@ -37,9 +37,9 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// After a loss, a resized or restored job tells its own output from what its sinks held before.
 @Tag("slow")
@@ -100,15 +100,19 @@ class InheritedSinksTest {
                 .containsExactly("former STANDS", "own STANDS", "lost ABANDONED");
     }
 
-    @Test
-    void aRestoredJobCountsARejectFromJustBeforeItsTime() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoredJobCountsARejectFromJustBeforeItsTime(boolean rejectsGoBack) throws IOException {
         Stored.Payload keyless = new Stored.Payload(null, new byte[1], Map.of());
         scene.pass(15);
         Savepoint savepoint = stopAtSavepoint(() -> scene.source.produce(keyless));
         SimPartition rejects = partitionOf("job.rejects");
-        long inherited = rejects.end();
+        long inherited = rejects.end() - (rejectsGoBack ? 5 : 0);
         restore(savepoint, 2);
         scene.pass(15);
+        if (rejectsGoBack) {
+            lose(rejects, inherited);
+        }
         loseAnInput();
 
         OutputCount count = leader().outputCounts().stream()
@@ -120,7 +124,7 @@ class InheritedSinksTest {
                 .toList();
         assertThat(timeOf(own.getFirst())).isLessThan(savepoint.job().timeMs());
         assertThat(rejects.records())
-                .filteredOn(record -> record.offset() >= count.fromOffset() && timeOf(record) >= count.fromMs())
+                .filteredOn(record -> Standing.isInSeriesOf(count, record))
                 .isEqualTo(own)
                 .hasSize((int) count.count());
     }

@@ -8,6 +8,7 @@ import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.UnreplayedOutput;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.cluster.WorkerNode;
 import dev.tidewater.sim.world.Dice;
@@ -60,7 +61,7 @@ class StopInReplayTest {
     private static List<Partition> needed(Scene scene, LaneLedger ledger) {
         Log log =
                 scene.world.brokers().connect(new Machine("operator", scene.world.scheduler(), new Dice(1)).newActor());
-        return new UnreplayedOutput(log, scene::await, scene.world.layout().stage(0), 0, ledger).sinks();
+        return new UnreplayedOutput(log, scene::await, scene.world.layout(), new LaneId(0, 0), ledger).sinks();
     }
 
     private String append(String before) {

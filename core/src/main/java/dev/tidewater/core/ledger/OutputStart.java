@@ -1,12 +1,29 @@
 package dev.tidewater.core.ledger;
 
+import dev.tidewater.api.graph.Rules;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.resize.Resizing;
 import dev.tidewater.core.resize.Takeover;
+import dev.tidewater.core.wire.OutputPosition;
+import java.util.List;
 
-/// Where a lane's own output begins in a sink. A record with a lower offset or an earlier logical time is from before a
-/// restore or a resize, and has an ordinal of another series.
-public record OutputStart(long offset, long timeMs) {
+/// Tells a lane's own output in a sink from that of other jobs and layouts, whose ordinals are of other series.
+///
+/// @param incarnation what the headers of its own records name. Only if that is 0 does it go by the `offset` and the
+///     logical `timeMs` at which they begin.
+public record OutputStart(int incarnation, long offset, long timeMs) {
+    /// What a layout's output names. It is 0 for a job's first, and for one that began before the sixth rules, since
+    /// some of its output may have been sent by nodes that name none.
+    public static int incarnationOf(JobSpec spec) {
+        Resizing resizing = spec.resizing();
+        int rules = JobVersion.newestOf(resizing == null ? List.of() : resizing.upgrades())
+                .rulesIn(spec);
+        return rules >= Rules.SIXTH && spec.incarnation() > 1 ? spec.incarnation() : 0;
+    }
+
     /// A restored job goes by offsets, since it rejects its first keyless records at a time that its predecessor has
     /// had too. Times are all that is left once the sink may have gone back to before that offset.
     ///
@@ -18,13 +35,20 @@ public record OutputStart(long offset, long timeMs) {
                 .mapToLong(rollback -> rollback.doubted().get(sink).from())
                 .reduce(inherited, Math::min);
         Takeover takeover = ledger.takeover();
-        if (takeover != null) {
-            return new OutputStart(offset, takeover.timeMs(lane.stage()));
+        if (takeover != null || ledger.awaitsTakeover()) {
+            return new OutputStart(
+                    incarnationOf(layout.spec()),
+                    offset,
+                    takeover == null ? Long.MAX_VALUE : takeover.timeMs(lane.stage()));
         }
-        return new OutputStart(offset, offset < inherited ? layout.spec().startMs() + 1 : 0);
+        return new OutputStart(
+                incarnationOf(layout.spec()),
+                offset,
+                offset < inherited ? layout.spec().startMs() + 1 : 0);
     }
 
-    public boolean includes(long recordOffset, long recordMs) {
-        return recordOffset >= offset && recordMs >= timeMs;
+    public boolean includes(long recordOffset, OutputPosition at) {
+        return at.incarnation() == incarnation
+                && (incarnation != 0 || (recordOffset >= offset && at.timeMs() >= timeMs));
     }
 }

@@ -6,6 +6,8 @@ import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.TrimmedException;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.OutputPosition;
 import java.util.List;
@@ -17,23 +19,28 @@ import java.util.stream.IntStream;
 /// their output with it, and would send again whatever had been deleted.
 ///
 /// @param await runs the log until a condition holds
-public record UnreplayedOutput(Log log, Consumer<BooleanSupplier> await, Stage stage, int lane, LaneLedger ledger) {
+public record UnreplayedOutput(
+        Log log, Consumer<BooleanSupplier> await, Layout layout, LaneId lane, LaneLedger ledger) {
     /// The sinks that hold some. It blocks.
     public List<Partition> sinks() {
+        Stage stage = layout.stage(lane.stage());
         Rollback last = ledger.rewinds().lastRollback();
         if (last == null
                 || stage.kind() == Stage.Kind.BRIDGE
                 || ledger.all().stream().allMatch(bin -> reachedMs(bin) > last.doubtedThroughMs())) {
             return List.of();
         }
-        List<Partition> sinks = stage.sinks(lane);
+        List<Partition> sinks = stage.sinks(lane.index());
         return IntStream.range(0, sinks.size())
-                .filter(sink -> holdsSome(sinks.get(sink), last.doubted().get(sink)))
+                .filter(sink -> holdsSome(
+                        sinks.get(sink),
+                        OutputStart.of(layout, lane, ledger, sink),
+                        last.doubted().get(sink)))
                 .mapToObj(sinks::get)
                 .toList();
     }
 
-    private boolean holdsSome(Partition sink, Offsets doubted) {
+    private boolean holdsSome(Partition sink, OutputStart own, Offsets doubted) {
         try (LogReader reader = log.read(sink, doubted.from(), Log.Isolation.REPLICATED)) {
             while (true) {
                 await.accept(() -> reader.peek() != null || reader.position() >= doubted.to());
@@ -41,22 +48,23 @@ public record UnreplayedOutput(Log log, Consumer<BooleanSupplier> await, Stage s
                 if (record == null || record.offset() >= doubted.to()) {
                     return false;
                 }
-                if (isUnreplayed(record)) {
+                if (isUnreplayed(record, own)) {
                     return true;
                 }
                 reader.advance();
             }
         } catch (TrimmedException e) {
-            return e.start() < doubted.to() && holdsSome(sink, new Offsets(e.start(), doubted.to()));
+            return e.start() < doubted.to() && holdsSome(sink, own, new Offsets(e.start(), doubted.to()));
         }
     }
 
-    private boolean isUnreplayed(LogRecord record) {
+    private boolean isUnreplayed(LogRecord record, OutputStart own) {
+        Stage stage = layout.stage(lane.stage());
         OutputPosition at = OutputPosition.of(record);
-        if (at == null || at.stage() != stage.index()) {
+        if (at == null || at.stage() != stage.index() || !own.includes(record.offset(), at)) {
             return false;
         }
-        int bin = at.bin() - stage.binNumber(lane, 0);
+        int bin = at.bin() - stage.binNumber(lane.index(), 0);
         return bin >= 0 && bin < stage.binsPerLane() && at.timeMs() >= reachedMs(bin);
     }
 

@@ -10,13 +10,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// The header of every record in a sink or an exchange: a version byte, each field as an unsigned varint, and the
-/// digest.
+/// digest. In a sink, an incarnation other than 0 follows as another varint.
 ///
 /// @param bin see [Stage#binNumber]
 /// @param ordinal how many records the bin had produced for this topic before
 /// @param timeMs the logical time of the event or timer that caused it
 /// @param digest of the bin's records for this topic, this one included; 0 if the header ends before it
-public record OutputPosition(int stage, int bin, int generation, long ordinal, long timeMs, int digest) {
+/// @param incarnation tells apart the series of ordinals that restores and resizes begin; 0 likewise
+public record OutputPosition(
+        int stage, int bin, int generation, long ordinal, long timeMs, int digest, int incarnation) {
     public static final String HEADER = "tw";
     /// The header of a reject that says what was wrong, in UTF-8.
     public static final String REASON_HEADER = "tidewater.reason";
@@ -30,6 +32,17 @@ public record OutputPosition(int stage, int bin, int generation, long ordinal, l
     private static final byte[] RESTORED_BYTES = RESTORED_HEADER.getBytes(UTF_8);
     private static final byte[] HEADER_BYTES = HEADER.getBytes(UTF_8);
     private static final int VERSION = 1;
+
+    public OutputPosition(int stage, int bin, int generation, long ordinal, long timeMs, int digest) {
+        this(stage, bin, generation, ordinal, timeMs, digest, 0);
+    }
+
+    /// Ends the header of a sink's record, after [#write].
+    public static void writeIncarnation(ByteWriter out, int incarnation) {
+        if (incarnation != 0) {
+            out.putVarint(incarnation);
+        }
+    }
 
     public static void write(
             ByteWriter out, int stage, int bin, int generation, long ordinal, long timeMs, int digest) {
@@ -62,18 +75,19 @@ public record OutputPosition(int stage, int bin, int generation, long ordinal, l
         }
     }
 
+    /// Reads the header of a record in a sink.
     public static OutputPosition read(Slice header) {
-        return read(new ByteReader().reset(header));
+        return read(new ByteReader().reset(header), true);
     }
 
     /// Reads the header of a record in an exchange. A [Total]'s has any number of positions, one after another.
     public static void forEachIn(Slice header, Consumer<OutputPosition> visitor) {
         for (ByteReader in = new ByteReader().reset(header); in.remaining() > 0; ) {
-            visitor.accept(read(in));
+            visitor.accept(read(in, false));
         }
     }
 
-    private static OutputPosition read(ByteReader in) {
+    private static OutputPosition read(ByteReader in, boolean isInSink) {
         int version = in.getByte();
         if (version != VERSION) {
             throw new IllegalStateException("output header version " + version + " needs a newer Tidewater");
@@ -84,6 +98,7 @@ public record OutputPosition(int stage, int bin, int generation, long ordinal, l
                 (int) in.getVarint(),
                 in.getVarint(),
                 in.getVarint(),
-                in.remaining() == 0 ? 0 : in.getInt());
+                in.remaining() == 0 ? 0 : in.getInt(),
+                isInSink && in.remaining() > 0 ? (int) in.getVarint() : 0);
     }
 }

@@ -31,11 +31,7 @@ public final class CleanStop {
                 LaneLedger ledger = new StoredLedgers(log, layout).of(lane);
                 ledger.withOpenOutput().stream().forEach(bin -> reasons.add(explain(ledger, bin)));
                 UnreplayedOutput unreplayed = new UnreplayedOutput(
-                        log,
-                        isRead -> log.await("the output in doubt", PATIENCE, isRead),
-                        layout.stage(lane.stage()),
-                        lane.index(),
-                        ledger);
+                        log, isRead -> log.await("the output in doubt", PATIENCE, isRead), layout, lane, ledger);
                 unreplayed
                         .sinks()
                         .forEach(sink ->

@@ -31,11 +31,9 @@ public final class Standing {
             Partition sink = new Partition(count.topic(), count.partition());
             Set<Long> later = new HashSet<>();
             for (Stored record : brokers.partition(sink).records().reversed()) {
-                OutputPosition at =
-                        OutputPosition.read(Slice.of(record.payload().headers().get(OutputPosition.HEADER)));
-                if (at.stage() == count.stage()
-                        && (record.offset() < count.fromOffset() || at.timeMs() < count.fromMs())) {
-                    verdicts.put(new Place(sink, record.offset()), Verdict.STANDS);
+                OutputPosition at = positionOf(record);
+                if (at.stage() == count.stage() && !isInSeriesOf(count, record)) {
+                    verdicts.putIfAbsent(new Place(sink, record.offset()), Verdict.STANDS);
                 } else if (at.stage() == count.stage() && at.bin() == count.bin()) {
                     verdicts.put(
                             new Place(sink, record.offset()),
@@ -43,6 +41,17 @@ public final class Standing {
                 }
             }
         }
+    }
+
+    /// Whether a record is from the same job and layout as a count.
+    public static boolean isInSeriesOf(OutputCount count, Stored record) {
+        OutputPosition at = positionOf(record);
+        return at.incarnation() == count.incarnation()
+                && (at.incarnation() != 0 || (record.offset() >= count.fromOffset() && at.timeMs() >= count.fromMs()));
+    }
+
+    private static OutputPosition positionOf(Stored record) {
+        return OutputPosition.read(Slice.of(record.payload().headers().get(OutputPosition.HEADER)));
     }
 
     private static Verdict ofLast(OutputPosition at, OutputCount count) {

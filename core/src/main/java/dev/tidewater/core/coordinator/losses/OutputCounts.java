@@ -50,6 +50,7 @@ final class OutputCounts {
                 counts.add(new OutputCount(
                         sinks.get(sink).topic(),
                         sinks.get(sink).index(),
+                        own.incarnation(),
                         stage.index(),
                         stage.binNumber(lane.id().index(), bin),
                         marks.records(bin, sink),

@@ -1,11 +1,19 @@
 package dev.tidewater.core.coordinator.view;
 
 /// How many of a bin's records stand in a sink's partition, after an accepted loss. A record stands if it is the last
-/// one there with its stage, bin and ordinal, and that ordinal is below the count.
+/// one there with its incarnation, stage, bin and ordinal, and that ordinal is below the count.
 ///
-/// @param bin as in an [dev.tidewater.core.wire.OutputPosition]
+/// @param bin as in an [dev.tidewater.core.wire.OutputPosition], as is the `incarnation`
 /// @param reachedMs the bin's further output has no earlier logical time, so no earlier record will come to stand
-/// @param fromOffset earlier records are from before a resize or a restore, and no count is of them
+/// @param fromOffset if the incarnation is 0, earlier records are from before a resize or a restore, and not counted
 /// @param fromMs the same holds for records of its stage with earlier times
 public record OutputCount(
-        String topic, int partition, int stage, int bin, long count, long reachedMs, long fromOffset, long fromMs) {}
+        String topic,
+        int partition,
+        int incarnation,
+        int stage,
+        int bin,
+        long count,
+        long reachedMs,
+        long fromOffset,
+        long fromMs) {}

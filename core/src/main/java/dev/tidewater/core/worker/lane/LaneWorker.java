@@ -132,7 +132,7 @@ public final class LaneWorker implements AutoCloseable {
 
     private Cursor newCursor(Checkpoint start) {
         runner.setRewinds(ledger.rewinds());
-        outlet.heed(ledger.rewinds().lastRollback());
+        outlet.heed(ledger);
         Cursor cursor = new Cursor(context, id, runner, this::onHandoff, start);
         cursors.add(cursor);
         return cursor;

@@ -2,6 +2,8 @@ package dev.tidewater.core.worker.output;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.bin.Output;
+import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.ledger.OutputStart;
 import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Header;
@@ -41,6 +43,7 @@ public final class Outlet {
     private final Layout layout;
     private final Stage stage;
     private final LaneId lane;
+    private final int incarnation;
     private final Channel[] channels;
     private final Appender[][] appenders;
     private final Appender[] all;
@@ -65,6 +68,7 @@ public final class Outlet {
         this.layout = layout;
         this.stage = layout.stage(lane.stage());
         this.lane = lane;
+        this.incarnation = OutputStart.incarnationOf(layout.spec());
         this.channels = stage.channels().toArray(Channel[]::new);
         this.appenders = new Appender[channels.length][];
         Arrays.setAll(
@@ -112,7 +116,8 @@ public final class Outlet {
     }
 
     /// Takes in the lane's last rollback. It has to come before any output that follows that.
-    public void heed(@Nullable Rollback rollback) {
+    public void heed(LaneLedger ledger) {
+        Rollback rollback = ledger.rewinds().lastRollback();
         if (rollback == null || rollback.number() == rollbackNumber) {
             return;
         }
@@ -124,7 +129,8 @@ public final class Outlet {
                     && !layout.graph()
                             .wiring()
                             .compacts(stage.sinks(lane.index()).get(sink).topic())) {
-                inDoubt.put(sink, new OutputInDoubt(log, stage, lane.index(), sink, rollback, this::sendNow));
+                OutputStart own = OutputStart.of(layout, lane, ledger, sink);
+                inDoubt.put(sink, new OutputInDoubt(log, stage, lane.index(), sink, own, rollback, this::sendNow));
             }
         }
     }
@@ -176,13 +182,13 @@ public final class Outlet {
         int channel = output.channel;
         switch (channels[channel]) {
             case Channel.Sink _ -> {
-                setPosition(bin, generation, output);
+                setPosition(bin, generation, output, incarnation);
                 Header[] headers = output.note.isNull() ? positionHeader : notedHeaders(output);
                 appenders[channel][0].append(output.key, output.value, headers);
                 probes[channel].onAppended(output.timeMs);
             }
             case Channel.Exchange(int to) -> {
-                setPosition(bin, generation, output);
+                setPosition(bin, generation, output, 0);
                 appenders[channel][laneIn(to, output.key)].append(output.key, output.value, positionHeader);
             }
             case Channel.Forward(int to) -> {
@@ -218,9 +224,10 @@ public final class Outlet {
         return new Header[] {reason, positionHeader[0]};
     }
 
-    private void setPosition(int bin, int generation, Output output) {
+    private void setPosition(int bin, int generation, Output output, int named) {
         position.truncate(0);
         writePosition(position, bin, generation, output);
+        OutputPosition.writeIncarnation(position, named);
         positionBytes.set(position);
     }
 

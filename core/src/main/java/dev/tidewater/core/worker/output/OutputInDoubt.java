@@ -2,6 +2,7 @@ package dev.tidewater.core.worker.output;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.bin.Output;
+import dev.tidewater.core.ledger.OutputStart;
 import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogGapException;
@@ -44,12 +45,12 @@ final class OutputInDoubt implements AutoCloseable {
     /// The bins that the log has named.
     private final BitSet logged = new BitSet();
 
-    OutputInDoubt(Log log, Stage stage, int lane, int channel, Rollback rollback, Sender sender) {
+    OutputInDoubt(Log log, Stage stage, int lane, int channel, OutputStart own, Rollback rollback, Sender sender) {
         this.sink = stage.sinks(lane).get(channel);
         this.firstBinNumber = stage.binNumber(lane, 0);
         this.throughMs = rollback.doubtedThroughMs();
         this.prints =
-                new SinkPrints(log, sink, stage.index(), rollback.doubted().get(channel));
+                new SinkPrints(log, sink, stage.index(), own, rollback.doubted().get(channel));
         this.sender = sender;
     }
 

@@ -5,6 +5,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Headers;
 import dev.tidewater.api.graph.Outgoing;
 import dev.tidewater.core.bin.Output;
+import dev.tidewater.core.ledger.OutputStart;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
@@ -50,6 +51,7 @@ final class SinkPrints implements AutoCloseable {
     private final Log log;
     private final Partition sink;
     private final int stage;
+    private final OutputStart own;
     private final Offsets offsets;
     /// By bin, in the order of the sink.
     private final Map<Integer, List<Span>> spans = new HashMap<>();
@@ -67,7 +69,8 @@ final class SinkPrints implements AutoCloseable {
     private @Nullable LogReader reader;
     private long readTo;
 
-    SinkPrints(Log log, Partition sink, int stage, Offsets offsets) {
+    SinkPrints(Log log, Partition sink, int stage, OutputStart own, Offsets offsets) {
+        this.own = own;
         this.log = log;
         this.sink = sink;
         this.stage = stage;
@@ -150,7 +153,7 @@ final class SinkPrints implements AutoCloseable {
 
     private void note(LogRecord record) {
         OutputPosition at = OutputPosition.of(record);
-        if (at == null || at.stage() != stage) {
+        if (at == null || at.stage() != stage || !own.includes(record.offset(), at)) {
             return;
         }
         long chunk = (record.offset() - offsets.from()) / CHUNK_OFFSETS;

@@ -10,6 +10,7 @@ import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Mark;
 import dev.tidewater.core.ledger.Marks;
+import dev.tidewater.core.ledger.OutputStart;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.LogReader;
@@ -334,6 +335,7 @@ final class SinkScan implements AutoCloseable {
             expired.put(sinks.get(sink), Sighting.expiredBefore(sinks.get(sink), compactedTo));
             return false;
         }
+        OutputStart own = OutputStart.of(context.layout(), lane, ledger, sink);
         int count = 0;
         for (LogRecord record;
                 count < limit && reader.position() < fences.get(sink) && (record = reader.peek()) != null;
@@ -343,7 +345,7 @@ final class SinkScan implements AutoCloseable {
             if (header != null) {
                 OutputPosition at = OutputPosition.read(header);
                 ifOurs(at, bin -> {
-                    if (!ledger.splice().isSilentAt(at.timeMs())
+                    if (own.includes(output.offset(), at)
                             && ledger.rewinds().vouchesFor(bin.holding.number, at, sink, output.offset())) {
                         bin.note(sink, at);
                     }

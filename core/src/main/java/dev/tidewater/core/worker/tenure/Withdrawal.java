@@ -6,6 +6,7 @@ import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Headers;
 import dev.tidewater.api.graph.Outgoing;
+import dev.tidewater.core.ledger.OutputStart;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.Log;
@@ -23,7 +24,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +47,7 @@ final class Withdrawal implements AutoCloseable {
 
     private final Log log;
     private final Partition sink;
-    private final BiPredicate<LogRecord, OutputPosition> isOwn;
+    private final OutputStart own;
     private final long doubtedFrom;
     private final Map<Integer, OutputPosition> nexts;
     private final IntPredicate maySend;
@@ -60,21 +60,20 @@ final class Withdrawal implements AutoCloseable {
     private long bytes;
     private long appended;
 
-    /// @param isOwn false for the records from before a restore or a resize
     /// @param nexts by their numbers in the stage, the position of each bin's next output
     /// @param maySend whether such a bin still waits for this
     /// @param mostBytes beyond this much memory, it takes half of the keys at a time
     Withdrawal(
             Log log,
             Partition sink,
-            BiPredicate<LogRecord, OutputPosition> isOwn,
+            OutputStart own,
             long doubtedFrom,
             Map<Integer, OutputPosition> nexts,
             IntPredicate maySend,
             long mostBytes) {
         this.log = log;
         this.sink = sink;
-        this.isOwn = isOwn;
+        this.own = own;
         this.doubtedFrom = doubtedFrom;
         this.nexts = nexts;
         this.maySend = maySend;
@@ -145,7 +144,7 @@ final class Withdrawal implements AutoCloseable {
     private void note(LogRecord record) {
         OutputPosition output = OutputPosition.of(record);
         OutputPosition at = output != null ? output : OutputPosition.restoredBy(record);
-        OutputPosition next = at == null || !isOwn.test(record, at) ? null : nexts.get(at.bin());
+        OutputPosition next = at == null || !own.includes(record.offset(), at) ? null : nexts.get(at.bin());
         // What was restored is the key's value just before the ordinal that it names.
         boolean counts = at == null || next == null || at.ordinal() < next.ordinal() + (output == null ? 1 : 0);
         ByteBuffer key = ByteBuffer.wrap(record.key().toArray());
@@ -176,6 +175,7 @@ final class Withdrawal implements AutoCloseable {
             ByteWriter position = new ByteWriter();
             OutputPosition.write(
                     position, next.stage(), next.bin(), next.generation(), next.ordinal(), next.timeMs(), 0);
+            OutputPosition.writeIncarnation(position, own.incarnation());
             Header restored = new Header(OutputPosition.RESTORED_HEADER, new Slice().set(position));
             Appender appender = log.appender(sink);
             appender.append(Slice.of(key.array()), former.value(), Header.unpack(former.headers(), restored));

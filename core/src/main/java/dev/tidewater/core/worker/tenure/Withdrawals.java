@@ -172,11 +172,10 @@ final class Withdrawals implements AutoCloseable {
                         requireNonNull(wait.nexts)[sink],
                         wait.tenure.timeMs(),
                         0)));
-        OutputStart own = OutputStart.of(context.layout(), lane, ledger, sink);
         return new Withdrawal(
                 context.log(),
                 partition,
-                (record, at) -> own.includes(record.offset(), at.timeMs()),
+                OutputStart.of(context.layout(), lane, ledger, sink),
                 requireNonNull(ledger.rewinds().lastRollback())
                         .doubted()
                         .get(sink)

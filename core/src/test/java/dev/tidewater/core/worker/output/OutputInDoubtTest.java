@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.bin.Output;
+import dev.tidewater.core.ledger.OutputStart;
 import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Header;
@@ -146,7 +147,7 @@ class OutputInDoubtTest {
     static OutputInDoubt doubt(MemoryLog log, long end, OutputInDoubt.Sender sender) {
         Rollback rollback =
                 new Rollback(1, 1, null, List.of(new Offsets(0, end)), TIME_MS, null, List.of(), null, null);
-        return new OutputInDoubt(log, STAGE, 0, 0, rollback, sender);
+        return new OutputInDoubt(log, STAGE, 0, 0, new OutputStart(0, 0, 0), rollback, sender);
     }
 
     private static void replay(OutputInDoubt doubt, int bin, long ordinal, long value) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.ledger.OutputStart;
 import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.log.Partition;
@@ -50,8 +51,7 @@ class WithdrawalTest {
     private List<String> withdrawTo(long count, long bytes) {
         int before = topics.of(SINK).size();
         var nexts = Map.of(0, new OutputPosition(0, 0, 2, count, 0, 0));
-        try (Withdrawal withdrawal =
-                new Withdrawal(log, SINK, (record, _) -> record.offset() > 0, 1, nexts, _ -> true, bytes)) {
+        try (Withdrawal withdrawal = new Withdrawal(log, SINK, new OutputStart(0, 1, 0), 1, nexts, _ -> true, bytes)) {
             while (!withdrawal.isDone()) {
                 assertThat(withdrawal.advance(3)).isTrue();
             }
