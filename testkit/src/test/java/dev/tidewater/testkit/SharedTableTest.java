@@ -89,13 +89,22 @@ class SharedTableTest {
     }
 
     @Test
-    void aRowThatCannotBeReadIsLeftOut() {
-        JobTester tester = showingRows();
-        tester.send("rates", "usd", 1L);
-        tester.sendBytes("rates", "eur".getBytes(UTF_8), new byte[3]);
-        tester.send("in", "k", "");
+    void aRowThatCannotBeReadRejectsTheInputsThatNeedIt() {
+        JobTester iterating = showingRows();
+        JobTester joining =
+                tester((in, rates) -> in.join("j", rates, (_, value) -> value, (value, rate) -> value + rate));
+        for (JobTester tester : List.of(iterating, joining)) {
+            tester.send("rates", "usd", 1L);
+            tester.send("rates", "eur", 2L);
+            tester.sendBytes("rates", "eur".getBytes(UTF_8), new byte[3]);
+            tester.send("in", "k", "usd");
+            tester.send("in", "k", "eur");
+        }
 
-        assertThat(output(tester)).containsExactly("{usd=1}");
+        assertThat(joining.rejects()).singleElement().asString().contains("cannot be read: 'eur'");
+        assertThat(output(joining)).containsExactly("usd1");
+        assertThat(iterating.rejects()).hasSize(2);
+        assertThat(output(iterating)).isEmpty();
     }
 
     @Test

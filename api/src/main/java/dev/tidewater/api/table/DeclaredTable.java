@@ -3,6 +3,7 @@ package dev.tidewater.api.table;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.SharedTable;
 import dev.tidewater.api.Use;
+import dev.tidewater.api.graph.Rules;
 import dev.tidewater.api.guard.Failure;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -21,6 +22,7 @@ public final class DeclaredTable<K, V> extends ComputedView<Map<K, V>> implement
     private final Codec<V> valueCodec;
     private final long delayMs;
     private final ClassLoader loader = Thread.currentThread().getContextClassLoader();
+    private final boolean hidesUnreadableRows = Rules.ofCaller() < Rules.SIXTH;
     private volatile boolean isOpen = true;
 
     public DeclaredTable(String topic, Codec<K> keyCodec, Codec<V> valueCodec, Duration delay) {
@@ -64,6 +66,10 @@ public final class DeclaredTable<K, V> extends ComputedView<Map<K, V>> implement
         }
     }
 
+    boolean hidesUnreadableRows() {
+        return hidesUnreadableRows;
+    }
+
     ClassLoader loader() {
         return loader;
     }
@@ -82,13 +88,15 @@ public final class DeclaredTable<K, V> extends ComputedView<Map<K, V>> implement
         K decodedKey = null;
         try {
             decodedKey = keyCodec.decode(key, 0, key.length);
-            return new Row.Decoded(this, Map.entry(decodedKey, valueCodec.decode(value, 0, value.length)), null);
+            return new Row.Decoded(
+                    this, Map.entry(decodedKey, valueCodec.decode(value, 0, value.length)), decodedKey, null);
         } catch (RuntimeException e) {
             Object name =
                     decodedKey != null ? decodedKey : "0x" + HexFormat.of().formatHex(key);
             return new Row.Decoded(
                     this,
                     null,
+                    decodedKey,
                     "'%.100s': %s".formatted(name, Failure.certainOrThrow(e).reason()));
         }
     }

@@ -17,10 +17,12 @@ public final class Row {
     /// What one declaration's codecs make of a row.
     ///
     /// @param entry null if they cannot read it
-    /// @param flaw why not, or else null
+    /// @param key null if they cannot even read that
+    /// @param flaw why they cannot read it, or else null
     record Decoded(
             DeclaredTable<?, ?> table,
             Map.@Nullable Entry<?, ?> entry,
+            @Nullable Object key,
             @Nullable String flaw) {}
 
     private final byte[] key;

@@ -6,18 +6,23 @@ import dev.tidewater.api.ByteWriter;
 import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/// A table's rows as a job sees them. It leaves out those that the job's codecs cannot read.
+/// A table's rows as a job sees them. A read that would meet a row which the job's codecs cannot read throws. Before
+/// the sixth rules, such rows are left out instead.
 final class RowMap<K, V> extends AbstractMap<K, V> {
     private final DeclaredTable<K, V> table;
     private final Rows rows;
     private final Map<K, V> entries;
     private final @Nullable String flaw;
+
+    /// The flaws of the unreadable rows, by their keys if those can be read.
+    private final Map<Object, String> unreadable = new HashMap<>();
 
     @SuppressWarnings("unchecked")
     RowMap(DeclaredTable<K, V> table, Rows rows) {
@@ -29,6 +34,9 @@ final class RowMap<K, V> extends AbstractMap<K, V> {
             Row.Decoded decoded = row.decodedBy(table);
             if (decoded.entry() == null) {
                 flaws.add(requireNonNull(decoded.flaw()));
+                if (decoded.key() != null) {
+                    unreadable.put(decoded.key(), flaws.getLast());
+                }
             } else {
                 readable.put((K) decoded.entry().getKey(), (V) decoded.entry().getValue());
             }
@@ -36,8 +44,20 @@ final class RowMap<K, V> extends AbstractMap<K, V> {
         entries = Collections.unmodifiableMap(readable);
         flaw = flaws.isEmpty()
                 ? null
-                : "the job goes without the rows of shared table '%s' that it cannot read, %d in all. Replace or delete them. One is %s"
-                        .formatted(table.topic(), flaws.size(), flaws.getFirst());
+                : "the job %s the rows of shared table '%s' that it cannot read, %d in all. Replace or delete them. One is %s"
+                        .formatted(
+                                table.hidesUnreadableRows() ? "goes without" : "rejects the inputs that need",
+                                table.topic(),
+                                flaws.size(),
+                                flaws.getFirst());
+    }
+
+    /// Takes the flaw of a row that a read has met, or null if it has none.
+    private void demandReadable(@Nullable String found) {
+        if (found != null && !table.hidesUnreadableRows()) {
+            throw new IllegalStateException(
+                    "a row of shared table '%s' cannot be read: %s".formatted(table.topic(), found));
+        }
     }
 
     @Nullable
@@ -49,14 +69,22 @@ final class RowMap<K, V> extends AbstractMap<K, V> {
     @SuppressWarnings("unchecked")
     public @Nullable V get(Object key) {
         if (!(key instanceof byte[])) {
-            return entries.get(key);
+            V value = entries.get(key);
+            if (value == null && flaw != null) {
+                demandReadable(unreadable.get(key));
+            }
+            return value;
         }
         // An array equals only itself.
         ByteWriter encoded = new ByteWriter();
         table.keyCodec().encode((K) key, encoded);
         int index = rows.indexOf(encoded.toArray());
-        Map.Entry<?, ?> entry =
-                index < 0 ? null : rows.all().get(index).decodedBy(table).entry();
+        if (index < 0) {
+            return null;
+        }
+        Row.Decoded decoded = rows.all().get(index).decodedBy(table);
+        demandReadable(decoded.flaw());
+        Map.Entry<?, ?> entry = decoded.entry();
         return entry == null ? null : (V) entry.getValue();
     }
 
@@ -67,6 +95,7 @@ final class RowMap<K, V> extends AbstractMap<K, V> {
 
     @Override
     public Set<Entry<K, V>> entrySet() {
+        demandReadable(flaw);
         return entries.entrySet();
     }
 }
