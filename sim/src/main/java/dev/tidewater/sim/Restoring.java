@@ -23,6 +23,8 @@ import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.resize.Pause;
 import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.core.resize.Sizes;
+import dev.tidewater.core.savepoint.Allowances;
+import dev.tidewater.core.savepoint.Handover;
 import dev.tidewater.core.savepoint.SavedStage;
 import dev.tidewater.core.savepoint.SavepointRun;
 import dev.tidewater.core.savepoint.Succession;
@@ -37,6 +39,7 @@ import dev.tidewater.sim.fault.Nemesis;
 import dev.tidewater.sim.fault.Sleeps;
 import dev.tidewater.sim.invariant.Ledgers;
 import dev.tidewater.sim.invariant.SuccessorsAnswerAsOne;
+import dev.tidewater.sim.log.SimFacts;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.workload.Editions;
@@ -436,11 +439,18 @@ public final class Restoring {
                 List.of(),
                 List.of(),
                 List.of(),
-                Restoration.Inheritance.NONE.withAnnexes(
-                        new Layout(next, sized).annexesFor(incarnation, lanes, _ -> partitions)));
-        Layout layout = new Layout(next, sized.restoredBy(start));
+                Restoration.Inheritance.NONE);
+        old.stages().stream()
+                .filter(old::goesByStamps)
+                .forEach(source -> IntStream.range(0, partitions)
+                        .forEach(index -> world.brokers().partition(new Partition(source.topic(), index))));
+        Layout layout = new Handover(new SimFacts(world.brokers()), succession, old, List.of(), Allowances.NONE)
+                .layoutOf(next, sized, start);
         World restored = world.restored(layout, savepoint, succession);
-        answers.onRestore();
+        Sizes first = old.spec().firstSizes();
+        if (lanes % first.lanes() != 0 || sized.exchangeLanes() % first.exchangeLanes() != 0) {
+            answers.onKeysMoved();
+        }
         answers.watchSinks(restored.layout(), restored.brokers());
         items += savepoint.job().items();
         return restored;

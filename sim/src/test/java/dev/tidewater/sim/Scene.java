@@ -170,12 +170,16 @@ final class Scene implements AutoCloseable {
     }
 
     void await(BooleanSupplier isDone) {
-        long deadlineNs = world.scheduler().nowNs() + 400 * SECOND;
+        await(world.scheduler(), isDone);
+    }
+
+    static void await(Scheduler scheduler, BooleanSupplier isDone) {
+        long deadlineNs = scheduler.nowNs() + 400 * SECOND;
         while (!isDone.getAsBoolean()) {
-            if (world.scheduler().nowNs() > deadlineNs) {
+            if (scheduler.nowNs() > deadlineNs) {
                 throw new AssertionError("the scene has waited in vain");
             }
-            world.scheduler().runFor(Scheduler.MS);
+            scheduler.runFor(Scheduler.MS);
         }
     }
 

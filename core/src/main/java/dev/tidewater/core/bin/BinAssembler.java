@@ -11,6 +11,7 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.savepoint.BinCounts;
 import dev.tidewater.core.savepoint.Item;
+import dev.tidewater.core.savepoint.SavedStage;
 import dev.tidewater.core.wire.Origin;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -45,6 +47,10 @@ public final class BinAssembler {
     private final Stage stage;
 
     private final Set<String> dropped;
+
+    /// The topic that the stage reads or bridges, or empty for a later stage.
+    private final String input;
+
     private final Map<String, Operator> operators = new HashMap<>();
     private final Map<Integer, List<Agenda.Page>> pages = new HashMap<>();
 
@@ -59,6 +65,7 @@ public final class BinAssembler {
         this.stage = stage;
 
         this.dropped = dropped;
+        this.input = SavedStage.inputOf(layout, stage);
         for (Node node : layout.graph().nodes()) {
             if (node instanceof Node.Keyed keyed && layout.stageOf(node.id()) == stage.index()) {
                 Map<String, Integer> states = new HashMap<>();
@@ -146,7 +153,12 @@ public final class BinAssembler {
                 case Item.Value value -> addValue(bin, value);
                 case Item.Timer timer -> addTimer(bin, key, operator(timer.operator()), timer.timeMs(), timer.tag());
                 case Item.Window window -> addWindow(bin, window);
-                case Item.Waiting waiting -> addWaiting(bin, waiting);
+                case Item.Waiting waiting -> {
+                    Optional<Item.Waiting> kept = waiting.keptBy(layout.spec().beginning(), input);
+                    if (kept.isPresent()) {
+                        addWaiting(bin, kept.get());
+                    }
+                }
             }
         }
 

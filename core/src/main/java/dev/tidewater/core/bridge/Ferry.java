@@ -60,6 +60,7 @@ public final class Ferry implements AutoCloseable {
     private final Signer signer;
     private final BridgeShare share;
     private final Progress start;
+    private final FormerRejects formerRejects;
     private final Rewinds rewinds;
     private final SizeLimit limit;
     private final Consumer<Skip> onSkip;
@@ -85,6 +86,7 @@ public final class Ferry implements AutoCloseable {
     private int partitions;
     private boolean isScanning;
     private boolean hasFenced;
+    private boolean hasBegun;
     private @Nullable ForeignCopies foreignCopies;
     private long probedMs = Long.MIN_VALUE / 2;
     private long announcedMs = Long.MIN_VALUE / 2;
@@ -105,12 +107,13 @@ public final class Ferry implements AutoCloseable {
         this.share = BridgeShare.of(layout, lane);
         this.isKeyless = PartitionKeys.areGiven(layout.graph(), share.stage().topic());
         this.start = start;
+        this.formerRejects = new FormerRejects(layout, share.stage());
         this.rewinds = rewinds;
         this.limit = limit;
         this.onSkip = onSkip;
         this.sliceItems = sliceItems;
         this.clock = new BridgeClock(start);
-        clock.advanceTo(spec.startMs());
+        clock.advanceTo(spec.startMs(share.stage().topic()));
         this.migration = spec.migrationOrNone();
         this.homes = new Appender[share.home().lanes()];
         Arrays.setAll(homes, home -> log.appender(share.home().partition(home)));
@@ -141,6 +144,9 @@ public final class Ferry implements AutoCloseable {
             hasFenced = true;
             IntStream.range(0, homes.length).filter(share::feeds).forEach(home -> appendFrontier(home, 0));
         }
+        if (!hasBegun) {
+            begin();
+        }
         if (declared.declaredTime() != null) {
             arrears.end();
         } else if (partitions == 0 && spec.format() < Formats.FIFTH && !arrears.holdsTime()) {
@@ -167,6 +173,17 @@ public final class Ferry implements AutoCloseable {
             announce(nowMs);
         }
         return turn.taken();
+    }
+
+    /// The lanes of an offline savepoint begin at the time of the slowest. Before any copy, each goes on to its own.
+    private void begin() {
+        hasBegun = true;
+        for (int home = 0; home < homes.length; home++) {
+            long reachedMs = spec.beginning().reachedMs(share.stage().topic(), home, homes.length);
+            if (share.feeds(home) && reachedMs > clock.timeMs()) {
+                appendFrontier(home, reachedMs);
+            }
+        }
     }
 
     private Merge.Turn take(long presentMs) {
@@ -234,6 +251,7 @@ public final class Ferry implements AutoCloseable {
         LogRecord record = isKeyless ? PartitionKeyed.of(original, partition) : original;
         Partition bridged = share.stage().partition(partition);
         if (Copies.wasCopied(spec, bridged, record)
+                || formerRejects.contains(partition, original)
                 || !isInput(bridged, original)
                 || Copies.wasRejected(spec, bridged, record)) {
             return;

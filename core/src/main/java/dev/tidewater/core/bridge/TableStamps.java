@@ -4,25 +4,35 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.SourceOrder;
 import java.util.List;
+import java.util.Map;
 
-/// Gives the records of a keyed table's partition the timestamps that they count by. Any other bridged record keeps its
-/// own.
+/// Gives the records of a keyed table's partition, and early ones of a restored job, the timestamps that they count by.
+/// Any other bridged record keeps its own.
 public final class TableStamps {
     private final long loadedBefore;
-    private final long loadedMs;
+    private final long earlyBefore;
+    private final long firstMs;
 
     public TableStamps(JobSpec spec, Partition partition) {
-        List<Long> ends = spec.loadedBefore().getOrDefault(partition.topic(), List.of());
-        this.loadedBefore = partition.index() < ends.size() ? ends.get(partition.index()) : 0;
-        this.loadedMs = ends.isEmpty() ? Long.MIN_VALUE : Math.max(spec.startMs(), SourceOrder.FIRST_MS) + 1;
+        this.loadedBefore = offsetOf(spec.loadedBefore(), partition);
+        this.earlyBefore = spec.loadedBefore().containsKey(partition.topic())
+                ? Long.MAX_VALUE
+                : offsetOf(spec.beginning().earlyBefore(), partition);
+        this.firstMs = Math.max(spec.startMs(partition.topic()), SourceOrder.FIRST_MS) + 1;
+    }
+
+    private static long offsetOf(Map<String, List<Long>> offsets, Partition partition) {
+        List<Long> own = offsets.getOrDefault(partition.topic(), List.of());
+        return partition.index() < own.size() ? own.get(partition.index()) : 0;
     }
 
     /// The rows that are loaded first all get the job's first millisecond, and so go by their offsets. No later record
     /// comes before them.
     public long of(long offset, long stampMs, long delayMs) {
         if (offset < loadedBefore) {
-            return loadedMs;
+            return firstMs;
         }
-        return Math.max(loadedMs, stampMs > SourceOrder.FIRST_MS ? stampMs + delayMs : stampMs);
+        long ownMs = stampMs > SourceOrder.FIRST_MS ? stampMs + delayMs : stampMs;
+        return offset < earlyBefore ? Math.max(firstMs, ownMs) : ownMs;
     }
 }

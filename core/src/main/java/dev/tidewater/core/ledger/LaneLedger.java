@@ -165,7 +165,9 @@ public final class LaneLedger {
         Checkpoint first = new Checkpoint(
                 CheckpointId.firstOf(spec, stage),
                 spec.startOffset(stage.partition(lane.index())),
-                stage.kind() == Stage.Kind.BRIDGE ? 0 : spec.startMs(),
+                stage.kind() == Stage.Kind.BRIDGE
+                        ? 0
+                        : spec.startMs(layout.graph().rootOfStage(stage.index())),
                 fenceOffsets,
                 List.of());
         LanePlace place = resizing == null ? null : resizing.placeFor(lane);

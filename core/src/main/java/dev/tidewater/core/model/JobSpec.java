@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.resize.Resizing;
 import dev.tidewater.core.resize.Sizes;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -193,9 +195,28 @@ public record JobSpec(
                 loadedBefore);
     }
 
-    /// The time of the job's lanes before their first records.
+    /// The time of the job's lanes before their first records, unless its [Beginning] gives them another.
     public long startMs() {
         return restoration == null ? 0 : restoration.timeMs() - 1;
+    }
+
+    /// That of the lanes which read or bridge a topic.
+    public long startMs(String input) {
+        List<Long> own = beginning().timesMs().get(input);
+        return own == null ? startMs() : Collections.min(own) - 1;
+    }
+
+    /// That of the lanes of the stage with this root. No input begins before a later stage.
+    public long startMs(Node root) {
+        return root instanceof Node.Source source
+                ? startMs(requireNonNullElse(source.bridgedTopic(), source.topic()))
+                : beginning().timesMs().keySet().stream()
+                        .mapToLong(this::startMs)
+                        .reduce(startMs(), Math::min);
+    }
+
+    public Beginning beginning() {
+        return restoration == null ? Beginning.USUAL : requireNonNullElse(restoration.beginning(), Beginning.USUAL);
     }
 
     /// Up to this time, a stage's agendas may hold records that none of its lanes has. It is -1 if they never do.

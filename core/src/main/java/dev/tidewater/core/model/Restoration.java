@@ -1,5 +1,6 @@
 package dev.tidewater.core.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidewater.api.graph.Revivals;
 import dev.tidewater.core.resize.Resizing;
 import dev.tidewater.core.resize.Sizes;
@@ -11,12 +12,13 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param url where the savepoint was then
 /// @param savepoint its id
-/// @param timeMs its time. The job's lanes begin just before it.
+/// @param timeMs its time. The job's lanes begin just before it, but for the [Beginning].
 /// @param incarnation counts the jobs of this name on this Kafka, from 1
 /// @param dropped the operators, and as `OPERATOR/STATE` the states, that were left out
 /// @param reloaded the topics of the keyed tables that it reads from their start again
 /// @param formerLives the versions of earlier jobs whose times to live may still keep values stored
 /// @param timed the operators that may hold timers which functions of earlier jobs have set
+/// @param beginning null for the usual one
 public record Restoration(
         String url,
         String savepoint,
@@ -27,7 +29,22 @@ public record Restoration(
         List<String> reloaded,
         List<Revivals.Ended> formerLives,
         List<String> timed,
-        Inheritance inheritance) {
+        Inheritance inheritance,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Beginning beginning) {
+    public Restoration(
+            String url,
+            String savepoint,
+            long timeMs,
+            FirstState state,
+            int incarnation,
+            List<String> dropped,
+            List<String> reloaded,
+            List<Revivals.Ended> formerLives,
+            List<String> timed,
+            Inheritance inheritance) {
+        this(url, savepoint, timeMs, state, incarnation, dropped, reloaded, formerLives, timed, inheritance, null);
+    }
+
     /// The savepoint's state, divided among the job's bins.
     ///
     /// @param checkpoint the sequence number of each lane's first checkpoint
@@ -78,6 +95,21 @@ public record Restoration(
     /// The same, once the state has been divided and the topics have been taken over.
     public Restoration with(FirstState divided, Inheritance inherited) {
         return new Restoration(
-                url, savepoint, timeMs, divided, incarnation, dropped, reloaded, formerLives, timed, inherited);
+                url,
+                savepoint,
+                timeMs,
+                divided,
+                incarnation,
+                dropped,
+                reloaded,
+                formerLives,
+                timed,
+                inherited,
+                beginning);
+    }
+
+    public Restoration with(Beginning inputs) {
+        return new Restoration(
+                url, savepoint, timeMs, state, incarnation, dropped, reloaded, formerLives, timed, inheritance, inputs);
     }
 }

@@ -72,7 +72,8 @@ public final class Successor {
                                 spec.inheritance().copied(),
                                 annexes,
                                 spec.firstSizes(),
-                                resizing)));
+                                resizing),
+                        spec.beginning().lasting()));
     }
 
     private static List<Long> startsIn(List<LanePlace> former, int lanes) {

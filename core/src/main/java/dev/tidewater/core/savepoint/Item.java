@@ -2,7 +2,9 @@ package dev.tidewater.core.savepoint;
 
 import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.Beginning;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.Set;
 
 /// One piece of a key's state in a savepoint. Keys and values have the bytes that the job's codecs give them. The
@@ -47,6 +49,19 @@ public sealed interface Item {
     /// records too.
     ///
     /// @param partition of the bridged topic, as is the offset
-    record Waiting(Slice key, long timeMs, int partition, long offset, Slice value, Envelope envelope)
-            implements Item {}
+    record Waiting(Slice key, long timeMs, int partition, long offset, Slice value, Envelope envelope) implements Item {
+        /// Added to the partition of a record whose topic has been left behind. A bin would otherwise take a record of
+        /// the new topic, with the same time and place, for its repeat.
+        private static final int MOVED = 1 << 20;
+
+        /// What a restored job keeps of a record that has waited in an input.
+        public Optional<Waiting> keptBy(Beginning beginning, String input) {
+            if (!beginning.moved().contains(input)) {
+                return Optional.of(this);
+            }
+            return partition < MOVED && beginning.resent().contains(input)
+                    ? Optional.empty()
+                    : Optional.of(new Waiting(key, timeMs, partition + MOVED, offset, value, envelope));
+        }
+    }
 }

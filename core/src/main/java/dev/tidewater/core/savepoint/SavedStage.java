@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.model.Annex;
+import dev.tidewater.core.model.Beginning;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
-import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -73,9 +73,12 @@ public record SavedStage(
 
     /// Whether one of its shares may have keys that a layout with so many lanes puts in this lane.
     public boolean mayFeed(Share share, int lane, int count) {
-        int shared =
-                BigInteger.valueOf(count).gcd(BigInteger.valueOf(lanes.size())).intValue();
-        return share.bins().isEmpty() || lane % shared == share.lane() % shared;
+        return share.bins().isEmpty() || Beginning.shareKeys(share.lane(), lanes.size(), lane, count);
+    }
+
+    /// The topic that a stage reads or bridges. It is empty for a later stage.
+    public static String inputOf(Layout layout, Stage stage) {
+        return stage.kind() == Stage.Kind.EXCHANGE ? "" : nameOf(layout, stage);
     }
 
     public static String nameOf(Layout layout, Stage stage) {

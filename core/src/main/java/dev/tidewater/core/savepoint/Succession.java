@@ -64,12 +64,15 @@ public record Succession(
                 .forEach(sink -> offsets.put(sink.name(), ends.apply(sink.name())));
         for (Stage stage : layout.stages()) {
             SavedStage reader = readerOf(stage.topic()).orElse(null);
-            if (reader != null && stage.kind() == Stage.Kind.BRIDGE) {
+            if (reader == null) {
+                continue;
+            }
+            formers.addAll(formersIn(reader, shared.contains(layout.graph().rejectsTopic())));
+            if (stage.kind() == Stage.Kind.BRIDGE) {
                 saved.stageFor(layout, layout.stage(layout.stageOf(stage.root())))
                         .ifPresent(home -> copied.addAll(copiedBy(home)));
-            } else if (reader != null) {
+            } else {
                 offsets.put(stage.topic(), offsetsOf(reader, stage.partitions()));
-                formers.addAll(formersIn(reader, shared.contains(layout.graph().rejectsTopic())));
             }
         }
         Restoration.Inheritance own = layout.spec().inheritance();
@@ -78,6 +81,11 @@ public record Succession(
 
     /// The jobs before the former one may have added copies late, too.
     private List<Restoration.Former> formersIn(SavedStage source, boolean sharesRejects) {
+        Stream<Restoration.Former> before =
+                earlier.formers().stream().filter(each -> each.topic().equals(source.name()));
+        if (source.bridgedFrom() != null) {
+            return before.filter(_ -> sharesRejects).toList();
+        }
         List<Long> rejectedTo = sharesRejects
                 ? IntStream.range(0, source.lanes().size())
                         .mapToObj(lane -> lane < source.partitions()
@@ -86,14 +94,14 @@ public record Succession(
                         .toList()
                 : List.of();
         return Stream.concat(
-                        earlier.formers().stream().filter(each -> each.topic().equals(source.name())),
+                        before,
                         Stream.of(new Restoration.Former(
                                 source.name(), source.number(), secret, signedLanes, rejectedTo)))
                 .toList();
     }
 
     /// The former job's bridge may not have got past what its own savepoint had covered.
-    private List<Restoration.Copied> copiedBy(SavedStage stage) {
+    List<Restoration.Copied> copiedBy(SavedStage stage) {
         Map<Integer, Long> from = stage.bridgedFrom();
         if (from == null) {
             return List.of();

@@ -1,6 +1,7 @@
 package dev.tidewater.core.table;
 
 import dev.tidewater.api.table.Rows;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -24,6 +25,19 @@ public record TableState(long untilMs, Map<String, Rows> rows, Map<String, Table
         keptRows.keySet().removeIf(topics.negate());
         keptProgress.keySet().retainAll(keptRows.keySet());
         return new TableState(untilMs, keptRows, keptProgress);
+    }
+
+    /// The same rows, to which all records of some other topics are changes that have yet to be read.
+    public TableState movedTo(Map<String, List<Long>> startOffsets) {
+        Map<String, TableProgress> next = new TreeMap<>(progress);
+        startOffsets.forEach((topic, starts) -> next.put(
+                topic,
+                new TableProgress(
+                        starts.stream()
+                                .map(start -> new TableProgress.Place(start, null))
+                                .toList(),
+                        null)));
+        return new TableState(untilMs, rows, next);
     }
 
     long bytes() {

@@ -2,12 +2,12 @@ package dev.tidewater.sim.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
 import dev.tidewater.core.savepoint.Succession;
 import dev.tidewater.sim.log.Brokers;
+import dev.tidewater.sim.log.SimFacts;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.state.RealStore;
 import dev.tidewater.sim.state.SimLogbook;
@@ -27,7 +27,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /// All that a job's processes share.
 public record World(
@@ -94,10 +93,7 @@ public record World(
     }
 
     List<Long> ends(String topic) {
-        return IntStream.range(0, brokers.partitions(topic).size())
-                .mapToObj(
-                        index -> brokers.partition(new Partition(topic, index)).end())
-                .toList();
+        return new SimFacts(brokers).endOffsets(topic);
     }
 
     public SimPartition input(LaneId lane) {

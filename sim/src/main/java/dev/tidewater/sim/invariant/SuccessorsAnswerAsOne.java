@@ -55,8 +55,8 @@ public final class SuccessorsAnswerAsOne implements Invariant {
                 stage, partition.name().index(), partition.records().getLast().keyedFor(graph, partition.name())));
     }
 
-    /// A restore may move keys to other partitions of the sinks, and nothing else may.
-    public void onRestore() {
+    /// Only a restore with lanes that are no multiple of the sinks' partitions may move keys among those.
+    public void onKeysMoved() {
         partitions.clear();
     }
 

@@ -2,6 +2,7 @@ package dev.tidewater.tools.verify;
 
 import dev.tidewater.api.graph.PartitionKeys;
 import dev.tidewater.core.bridge.Copies;
+import dev.tidewater.core.bridge.FormerRejects;
 import dev.tidewater.core.bridge.PartitionKeyed;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
@@ -48,7 +49,15 @@ final class MergedStrays implements Strays {
     static boolean isCopied(Layout layout, Partition partition, ConsumerRecord<byte[], byte[]> record) {
         return !Marks.isControl(record)
                 && !Copies.wasRejected(layout.spec(), partition, new StockRecord(record))
-                && !Copies.wasCopied(layout.spec(), partition, keyed(layout, record));
+                && !Copies.wasCopied(layout.spec(), partition, keyed(layout, record))
+                && (layout.spec().inheritance().formers().isEmpty() || !wasRejectedBefore(layout, record));
+    }
+
+    private static boolean wasRejectedBefore(Layout layout, ConsumerRecord<byte[], byte[]> record) {
+        return layout.stages().stream()
+                .filter(stage -> stage.topic().equals(record.topic()))
+                .anyMatch(stage ->
+                        new FormerRejects(layout, stage).contains(record.partition(), new StockRecord(record)));
     }
 
     /// With the key that the bridge goes by.

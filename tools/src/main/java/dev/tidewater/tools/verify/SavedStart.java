@@ -13,6 +13,7 @@ import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.resize.Resizing;
 import dev.tidewater.core.savepoint.Item;
+import dev.tidewater.core.savepoint.SavedStage;
 import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.state.savepoint.Savepoint;
 import dev.tidewater.testkit.Input;
@@ -109,7 +110,9 @@ final class SavedStart {
         StateVisitor state = reference.startAt(runFromMs());
         if (!isOwn) {
             SourceOrder order = new LaneLedger(layout, lane).origin().order();
-            reference.setTime(layout.spec().startMs(), order == null ? 0 : order.stampMs());
+            reference.setTime(
+                    layout.spec().startMs(layout.graph().rootOfStage(lane.stage())),
+                    order == null ? 0 : order.stampMs());
         }
         read(lane, item -> {
             show(item, state);
@@ -117,7 +120,8 @@ final class SavedStart {
                 if (layout.spec().resizing() != null && layout.goesByStamps(layout.stage(lane.stage()))) {
                     reference.keep(waiting.partition(), inputOf(waiting));
                 } else {
-                    reference.keepBridged(waiting.partition(), inputOf(waiting));
+                    waiting.keptBy(layout.spec().beginning(), SavedStage.inputOf(layout, layout.stage(lane.stage())))
+                            .ifPresent(kept -> reference.keepBridged(kept.partition(), inputOf(kept)));
                 }
             }
         });

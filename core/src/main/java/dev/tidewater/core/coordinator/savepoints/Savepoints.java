@@ -46,6 +46,10 @@ public final class Savepoints {
     /// Long enough for every writer to read the order. It doubles with each attempt.
     private static final long NOTICE_MS = 2_000;
     private static final int MOST_ATTEMPTS = 5;
+
+    /// A shorter wait for the bridges is no news.
+    private static final long PATIENCE_MS = 15_000;
+
     /// Windows mostly close at multiples of this. A cut waits for all earlier timers, so it is made late in between.
     private static final long ROUND_MS = 5_000;
     private static final long INTO_ROUND_MS = 3_700;
@@ -61,6 +65,10 @@ public final class Savepoints {
     /// With the changes that the ledger does not show yet.
     private SavepointBook book;
     private @Nullable Map<Integer, CompletableFuture<SavepointBook.Bridged>> locating;
+
+    /// Null unless a final savepoint has its place, and waits for the bridges before it picks a time.
+    private @Nullable Backlogs backlogs;
+
     private @Nullable String undeleted;
     private long heldUntilMs = Long.MIN_VALUE;
 
@@ -161,6 +169,7 @@ public final class Savepoints {
             throw refused("no savepoint is under way");
         }
         locating = null;
+        backlogs = null;
         return change(book.with(current.in(State.FAILED, "it was cancelled")), this::view);
     }
 
@@ -256,6 +265,8 @@ public final class Savepoints {
             }
         } else if (run.state() != State.SEALING && obstacle() != null) {
             fail(run, requireNonNull(obstacle()));
+        } else if (backlogs != null) {
+            awaitBridges(backlogs);
         } else if (locating != null) {
             attempt(run, locating);
         } else if (run.state() == State.SAVING && lanes.areReady()) {
@@ -263,6 +274,23 @@ public final class Savepoints {
         } else if (run.state() == State.SEALING && lanes.areReady() && isOutgrown()) {
             fail(run, OutgrownException.REASON);
         }
+    }
+
+    private void awaitBridges(Backlogs awaited) {
+        if (lanes.areReady() && awaited.left().isEmpty()) {
+            backlogs = null;
+            locating = lanes.locateBridges();
+        }
+    }
+
+    /// A final savepoint comes after every change that a shared table's topic holds by now has taken effect.
+    private long timeFor(SavepointRun run, int doublings) {
+        long wallMs = clock.wallMs();
+        long fromMs = ledger.layout().graph().tables().stream()
+                .filter(_ -> run.stops())
+                .mapToLong(table -> table.effectiveMs(wallMs + Log.SKEW_MS) + 1 - NOTICE_MS)
+                .reduce(wallMs, Math::max);
+        return cutTimeMs(fromMs, doublings);
     }
 
     private void attempt(SavepointRun run, Map<Integer, CompletableFuture<SavepointBook.Bridged>> bridges) {
@@ -280,7 +308,7 @@ public final class Savepoints {
         int number = isFirst ? 1 : requireNonNull(book.attempt()).number() + 1;
         boolean isPinned = book.stoppedMs() != 0 || (isFirst && run.timeMs() != 0);
 
-        long timeMs = isPinned ? run.timeMs() : cutTimeMs(clock.wallMs(), number - 1);
+        long timeMs = isPinned ? run.timeMs() : timeFor(run, number - 1);
         SavepointBook.Attempt next = new SavepointBook.Attempt(
                 new SaveOrder(nextId(), timeMs, run.url(), run.stops()),
                 number,
@@ -320,6 +348,7 @@ public final class Savepoints {
 
     private void fail(SavepointRun run, String reason) {
         locating = null;
+        backlogs = null;
         change(book.with(run.in(State.FAILED, reason)));
     }
 
@@ -329,7 +358,7 @@ public final class Savepoints {
         if (!isRecorded() || !lanes.areReady()) {
             return Optional.empty();
         }
-        if (run != null && run.state() == State.PREPARING && locating == null) {
+        if (run != null && run.state() == State.PREPARING && locating == null && backlogs == null) {
             return Optional.of(new Chore.Claim(run));
         }
         if (run != null && run.state() == State.SEALING && !isOutgrown()) {
@@ -353,6 +382,7 @@ public final class Savepoints {
             }
             case Chore.Claim _, Chore.Seal _ when !run.equals(book.current()) -> {}
             case Chore.Claim _ when failure != null -> fail(run, failure);
+            case Chore.Claim _ when run.stops() && book.stoppedMs() == 0 -> backlogs = lanes.backlogs();
             case Chore.Claim _ -> locating = lanes.locateBridges();
             case Chore.Seal _ -> {
                 SavepointRun next = run.in(failure == null ? State.WHOLE : State.SEALING, failure);
@@ -388,6 +418,11 @@ public final class Savepoints {
         }
         if (last != null && last.state() == State.FAILED && book.isScheduled(last)) {
             problems.add("the scheduled savepoint " + last.url() + " has failed: " + last.reason());
+        }
+        if (last != null && backlogs != null && lanes.areReady() && clock.wallMs() - last.id() > PATIENCE_MS) {
+            backlogs.left()
+                    .forEach(topic -> problems.add("the final savepoint waits for the bridge of " + topic
+                            + ", which has a backlog or an open transaction"));
         }
         if (undeleted != null && book.expired().isPresent()) {
             problems.add(undeleted);

@@ -96,15 +96,7 @@ final class SavingLanes {
         Map<Integer, CompletableFuture<SavepointBook.Bridged>> located = new TreeMap<>();
         for (Stage bridge : layout.stages()) {
             if (bridge.kind() == Stage.Kind.BRIDGE) {
-                Map<Integer, Long> offsets = Progress.passedByAll(
-                        layout,
-                        bridge,
-                        lane -> bridges.stream()
-                                .filter(each -> each.id().equals(lane))
-                                .findAny()
-                                .orElseThrow()
-                                .ledger()
-                                .bridged());
+                Map<Integer, Long> offsets = copiedBy(bridge);
                 Stage home = layout.stage(layout.stageOf(bridge.root()));
                 located.put(
                         home.index(),
@@ -115,6 +107,22 @@ final class SavingLanes {
             }
         }
         return located;
+    }
+
+    private Map<Integer, Long> copiedBy(Stage bridge) {
+        return Progress.passedByAll(
+                layout,
+                bridge,
+                lane -> bridges.stream()
+                        .filter(each -> each.id().equals(lane))
+                        .findAny()
+                        .orElseThrow()
+                        .ledger()
+                        .bridged());
+    }
+
+    Backlogs backlogs() {
+        return new Backlogs(layout, log, this::copiedBy);
     }
 
     /// How many bins have yet to get through a step.

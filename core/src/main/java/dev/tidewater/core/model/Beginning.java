@@ -1,0 +1,45 @@
+package dev.tidewater.core.model;
+
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/// How a restored job enters those of its inputs that do not simply go on at the savepoint's time. All go by topic.
+///
+/// @param timesMs for an input that begins at another time, the first time that each of its former lanes had not
+/// touched
+/// @param earlyBefore for each partition, the offset before which no record is late for being older than that beginning
+/// @param moved the inputs that are other topics than the savepoint's job read under their names
+/// @param resent those of them whose waiting records are left out, since the operator is asked to send them again
+/// @param movedTables the shared tables that have rows from another topic, by this restore or an earlier one
+public record Beginning(
+        Map<String, List<Long>> timesMs,
+        Map<String, List<Long>> earlyBefore,
+        List<String> moved,
+        List<String> resent,
+        List<String> movedTables) {
+    public static final Beginning USUAL = new Beginning(Map.of(), Map.of(), List.of(), List.of(), List.of());
+
+    /// What still holds after a resize, or null if nothing does.
+    public @Nullable Beginning lasting() {
+        return movedTables.isEmpty() ? null : new Beginning(Map.of(), Map.of(), List.of(), List.of(), movedTables);
+    }
+
+    /// The latest time that any key of one of an input's lanes had reached, or 0 if the input has no times of its own.
+    public long reachedMs(String topic, int lane, int lanes) {
+        List<Long> former = timesMs.getOrDefault(topic, List.of());
+        return IntStream.range(0, former.size())
+                .filter(index -> shareKeys(index, former.size(), lane, lanes))
+                .mapToLong(index -> former.get(index) - 1)
+                .max()
+                .orElse(0);
+    }
+
+    /// Whether some key is in both of two lanes, each of which is one of so many.
+    public static boolean shareKeys(int lane, int lanes, int other, int others) {
+        int shared = BigInteger.valueOf(lanes).gcd(BigInteger.valueOf(others)).intValue();
+        return lane % shared == other % shared;
+    }
+}

@@ -1,0 +1,90 @@
+package dev.tidewater.sim;
+
+import static dev.tidewater.sim.Shop.TEXT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidewater.api.Partitioning;
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.core.savepoint.Allowances;
+import dev.tidewater.sim.log.Stored;
+import dev.tidewater.sim.world.Scheduler;
+import dev.tidewater.state.savepoint.Savepoint;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/// A job is replaced on its own brokers. The right answers come from what each test has sent.
+class SameKafkaTest {
+    private static Shop withLanes(int lanes) {
+        return new Shop(lanes, flow -> flow.source("in", TEXT, TEXT, Partitioning.ANY));
+    }
+
+    private static void sendToAllKeys(Shop shop) {
+        for (int key = 0; key < 20; key++) {
+            Shop.first(shop.kafka(), "in")
+                    .produce(new Stored.Payload(("k" + key).getBytes(UTF_8), new byte[0], Map.of()));
+        }
+        shop.pass(5);
+    }
+
+    /// Each pair of a key and a partition that has output of it.
+    private static Set<String> places(Shop shop) {
+        return shop.kafka().brokers().partitions("out").stream()
+                .flatMap(partition -> partition.records().stream()
+                        .map(record ->
+                                new String(requireNonNull(record.payload().key()), UTF_8) + partition.name()))
+                .collect(toSet());
+    }
+
+    @Test
+    void keysKeepTheirPartitionsUnlessTheOperatorLetsThemMove() throws IOException {
+        try (Shop shop = withLanes(2)) {
+            Graph graph = shop.kafka().layout().graph();
+            sendToAllKeys(shop);
+            shop.restore(shop.stop(), shop.kafka(), Allowances.NONE, graph, 4);
+            sendToAllKeys(shop);
+            assertThat(places(shop)).hasSize(20);
+
+            Savepoint last = shop.stop();
+            assertThatThrownBy(() -> shop.restore(last, shop.kafka(), Allowances.NONE, graph, 3))
+                    .hasMessageContainingAll("multiple of 2 lanes", "--move-keys");
+            shop.restore(last, shop.kafka(), new Allowances(Set.of(), Map.of(), true, Set.of()), graph, 3);
+            sendToAllKeys(shop);
+            assertThat(Shop.read(shop.kafka(), "out"))
+                    .hasSize(60)
+                    .filteredOn(" 3"::equals)
+                    .hasSize(20);
+        }
+    }
+
+    @Test
+    void aBridgeDoesNotRepeatWhatTheSourceHasRejected() throws IOException {
+        try (Shop shop = withLanes(2)) {
+            List<String> sent = new ArrayList<>();
+            shop.ask(true);
+            while (!shop.run().state().isOver()) {
+                sent.add("keyless" + sent.size());
+                Shop.first(shop.kafka(), "in")
+                        .produce(new Stored.Payload(null, sent.getLast().getBytes(UTF_8), Map.of()));
+                shop.scheduler.runFor(5 * Scheduler.MS);
+            }
+            shop.restore(
+                    shop.awaitSavepoint(),
+                    shop.kafka(),
+                    Allowances.NONE,
+                    Shop.graphOf(flow -> flow.bridge("in", TEXT, TEXT)),
+                    1);
+
+            assertThat(Shop.read(shop.kafka(), "job.rejects"))
+                    .doesNotHaveDuplicates()
+                    .isEqualTo(sent);
+        }
+    }
+}

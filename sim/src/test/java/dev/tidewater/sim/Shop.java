@@ -1,0 +1,227 @@
+package dev.tidewater.sim;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.KeyedFunction;
+import dev.tidewater.api.KeyedStream;
+import dev.tidewater.api.Params;
+import dev.tidewater.api.State;
+import dev.tidewater.api.ValueState;
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.api.graph.Node.Source;
+import dev.tidewater.core.coordinator.Coordinator;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Restoration;
+import dev.tidewater.core.model.Topic;
+import dev.tidewater.core.savepoint.Allowances;
+import dev.tidewater.core.savepoint.Handover;
+import dev.tidewater.core.savepoint.SavepointRun;
+import dev.tidewater.sim.cluster.Cluster;
+import dev.tidewater.sim.cluster.Node;
+import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.cluster.World;
+import dev.tidewater.sim.fault.Archivist;
+import dev.tidewater.sim.log.SimFacts;
+import dev.tidewater.sim.log.SimPartition;
+import dev.tidewater.sim.log.Stored;
+import dev.tidewater.sim.world.Dice;
+import dev.tidewater.sim.world.Scheduler;
+import dev.tidewater.state.savepoint.Savepoint;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/// A job that tests save and restore, on the same brokers or on others. It answers each record of `in` with its
+/// value, a space and the count of its key's records.
+final class Shop implements AutoCloseable {
+    static final Codec<String> TEXT = Codecs.strings();
+    private static final String PLACE = "place";
+
+    /// Reads `in`, and may do more before the count.
+    interface Reading extends Function<Flow, KeyedStream<String, String>> {}
+
+    private record Counting(String name, Reading reading) implements Job, KeyedFunction<String, String, String> {
+        private static final ValueState<Long> COUNT = new ValueState<>("count", Codecs.longs());
+
+        @Override
+        public void define(Flow flow, Params params) {
+            reading.apply(flow).process("count", this).sink("out", TEXT);
+        }
+
+        @Override
+        public List<State> states() {
+            return List.of(COUNT);
+        }
+
+        @Override
+        public void onEvent(String value, Context<String, String> context) {
+            long count = requireNonNullElse(context.get(COUNT), 0L) + 1;
+            context.put(COUNT, count);
+            context.emit(value + " " + count);
+        }
+    }
+
+    final Scheduler scheduler = new Scheduler(null);
+    Cluster cluster;
+
+    /// Whether the leader's work on savepoints' files gets done.
+    boolean doesChores = true;
+
+    /// What the last restore has told the operator.
+    List<String> advice = List.of();
+
+    Shop(int lanes, Reading reading) {
+        Graph graph = graphOf(reading);
+        cluster = new Cluster(kafkaFor(new Layout(graph, specOf(lanes, startsOf(graph)))));
+        scheduler.every(50 * Scheduler.MS, () -> {
+            if (doesChores) {
+                Archivist.doChores(cluster);
+            }
+        });
+        pass(10);
+    }
+
+    static Graph graphOf(Reading reading) {
+        return Flow.graphOf(new Counting("job", reading), Map.of());
+    }
+
+    private static Map<String, List<Long>> startsOf(Graph graph) {
+        return graph.nodes().stream()
+                .flatMap(node -> Stream.ofNullable(node instanceof Source source ? source.bridgedTopic() : null))
+                .collect(toMap(topic -> topic, _ -> List.of(0L)));
+    }
+
+    private JobSpec specOf(int lanes, Map<String, List<Long>> starts) {
+        return new JobSpec(lanes, lanes, 1, 1, "secret" + scheduler.nowNs(), starts);
+    }
+
+    private World kafkaFor(Layout layout) {
+        World world = World.of(layout, Setup.standard(2, 2).withRealState(), scheduler, new Dice(1));
+        layout.existingTopics().forEach(topic -> world.brokers().partition(new Partition(topic, 0)));
+        return world;
+    }
+
+    /// Empty brokers, on which no job runs.
+    World anotherKafka() {
+        return kafkaFor(kafka().layout());
+    }
+
+    World kafka() {
+        return cluster.world();
+    }
+
+    void pass(int seconds) {
+        scheduler.runFor(seconds * Scheduler.SECOND);
+    }
+
+    void await(BooleanSupplier isDone) {
+        Scene.await(scheduler, isDone);
+    }
+
+    static SimPartition first(World kafka, String topic) {
+        return kafka.brokers().partition(new Partition(topic, 0));
+    }
+
+    void send(World kafka, String topic, String value) {
+        send(kafka, topic, value, scheduler.wallMs());
+    }
+
+    /// All records have one key.
+    void send(World kafka, String topic, String value, long stampMs) {
+        first(kafka, topic)
+                .replay(0, stampMs, new Stored.Payload("key".getBytes(UTF_8), value.getBytes(UTF_8), Map.of()));
+    }
+
+    static List<String> read(World kafka, String topic) {
+        return kafka.brokers().partitions(topic).stream()
+                .flatMap(partition -> partition.records().stream())
+                .map(record -> new String(requireNonNull(record.payload().value()), UTF_8))
+                .toList();
+    }
+
+    Coordinator leader() {
+        return requireNonNull(cluster.leader());
+    }
+
+    void ask(boolean stops) {
+        await(leader().savepoints().take(PLACE, stops, 0)::isDone);
+    }
+
+    SavepointRun run() {
+        return leader().savepoints().view().runs().getLast();
+    }
+
+    Savepoint awaitSavepoint() throws IOException {
+        await(() -> cluster.leader() != null && run().state().isOver());
+        return Savepoint.open(cluster.archive().at(PLACE));
+    }
+
+    Savepoint stop() throws IOException {
+        ask(true);
+        return awaitSavepoint();
+    }
+
+    void restore(Savepoint savepoint, World target, Allowances allowed) {
+        restore(
+                savepoint,
+                target,
+                allowed,
+                kafka().layout().graph(),
+                kafka().layout().spec().lanes());
+    }
+
+    /// A refusal changes nothing.
+    void restore(Savepoint savepoint, World target, Allowances allowed, Graph graph, int lanes) {
+        Layout old = kafka().layout();
+        boolean replaces = target.equals(kafka());
+        Set<String> shared = Stream.concat(old.topics().stream().map(Topic::name), old.existingTopics().stream())
+                .filter(_ -> replaces)
+                .collect(toSet());
+        Handover handover = new Handover(
+                new SimFacts(target.brokers()),
+                savepoint.succession(old.spec(), shared),
+                old,
+                savepoint.manifest().landmarks(),
+                allowed);
+        List<String> none = List.of();
+        Layout next = handover.layoutOf(
+                graph,
+                specOf(lanes, handover.bridgeStarts(startsOf(graph), none)),
+                new Restoration(
+                        "",
+                        "",
+                        savepoint.job().timeMs(),
+                        Restoration.FirstState.NONE,
+                        old.spec().incarnation() + 1,
+                        none,
+                        none,
+                        List.of(),
+                        none,
+                        Restoration.Inheritance.NONE));
+        handover.check(next, replaces);
+        advice = handover.whatIsLeft(next);
+        close();
+        cluster = new Cluster(target.restored(next, savepoint, handover.succession()));
+        pass(30);
+    }
+
+    @Override
+    public void close() {
+        cluster.nodes().forEach(Node::kill);
+    }
+}
