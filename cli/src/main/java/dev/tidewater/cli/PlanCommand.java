@@ -69,7 +69,7 @@ final class PlanCommand {
 
     @Command(name = "apply", description = "Starts a saved plan, or the very plan that a dry run showed.")
     static final class Apply extends PlanningAction {
-        @Parameters(paramLabel = "ID", description = "A plan's number, or a dry run's id, such as p1-2.")
+        @Parameters(paramLabel = "ID", description = "A plan's number, or the id that a dry run has printed.")
         String id = "";
 
         @Option(

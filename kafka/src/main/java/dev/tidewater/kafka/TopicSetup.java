@@ -344,8 +344,9 @@ public final class TopicSetup {
         return new TopicState(
                 topic,
                 faults,
-                retentionMs < 0 ? null : Duration.ofMillis(retentionMs),
+                retentionMs < 0 || retentionMs == TopicTrimmer.MARK_MS ? null : Duration.ofMillis(retentionMs),
                 retention.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG,
+                retentionMs == TopicTrimmer.MARK_MS,
                 Duration.ofMillis(lag == null || lag.value() == null ? 0 : Long.parseLong(lag.value())));
     }
 

@@ -21,6 +21,9 @@ import org.apache.kafka.common.config.TopicConfig;
 
 /// Deletes records. It blocks and throws as [Topics] does.
 public final class TopicTrimmer {
+    /// A retention of over 30,000 years, which nobody else is likely to give.
+    static final long MARK_MS = 999_999_999_999_998L;
+
     private final Topics topics;
 
     public TopicTrimmer(Topics topics) {
@@ -73,11 +76,12 @@ public final class TopicTrimmer {
 
     /// Turns off Kafka's own deletion of a topic's old records, but only after a deletion of nothing has been allowed.
     ///
+    /// @param marks whether to set an endless retention instead of -1, so that a later change to -1 shows
     /// @param beforehand runs between the two
-    public void takeOver(String topic, Runnable beforehand) {
+    public void takeOver(String topic, boolean marks, Runnable beforehand) {
         trim(Map.of(new Partition(topic, 0), 0L));
         beforehand.run();
-        set(topic, TopicConfig.RETENTION_MS_CONFIG, TopicSettings.UNLIMITED);
+        set(topic, TopicConfig.RETENTION_MS_CONFIG, marks ? MARK_MS : TopicSettings.UNLIMITED);
     }
 
     /// Keeps Kafka from compacting a topic's records before they have this age.

@@ -100,6 +100,15 @@ public final class Topics implements AutoCloseable {
         }
     }
 
+    /// Whether a topic exists, and has not been made anew since it had this identity.
+    public boolean isStill(String topic, TopicIdentity known) {
+        try {
+            return describe(topic).topicId().toString().equals(known.id());
+        } catch (UnknownTopicOrPartitionException _) {
+            return false;
+        }
+    }
+
     /// For each partition in turn, the offset of the first record that it still holds.
     public List<Long> startOffsets(String topic) {
         return offsets(topic, OffsetSpec.earliest());

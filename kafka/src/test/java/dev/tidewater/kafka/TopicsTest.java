@@ -167,9 +167,10 @@ class TopicsTest extends OnSharedBrokers {
         brokers.setup.create(List.of(sink), Durability.SYNCED);
         List<TopicState> recorded = new ArrayList<>();
 
-        brokers.trimmer.takeOver(name, () -> recorded.add(brokers.setup.inspect(sink, Durability.SYNCED)));
+        brokers.trimmer.takeOver(name, false, () -> recorded.add(brokers.setup.inspect(sink, Durability.SYNCED)));
 
-        assertThat(recorded).containsExactly(new TopicState(sink, List.of(), Duration.ofDays(7), true, Duration.ZERO));
+        assertThat(recorded)
+                .containsExactly(new TopicState(sink, List.of(), Duration.ofDays(7), true, false, Duration.ZERO));
         rig.await(() -> brokers.setup.inspect(sink, Durability.SYNCED).retention() == null);
     }
 

@@ -102,9 +102,13 @@ final class ClockScene implements AutoCloseable {
     }
 
     ClockScene(Partitioning partitioning, int format) {
+        this(partitioning, format, Setup.standard(2, 1));
+    }
+
+    ClockScene(Partitioning partitioning, int format, Setup setup) {
         JobSpec spec = new JobSpec(LANES, 4, 1, 1, "secret", Map.of(), format);
         Layout layout = new Layout(Flow.graphOf(new Timing(partitioning), Map.of()), spec);
-        world = World.of(layout, Setup.standard(2, 1), new Scheduler(null), new Dice(1));
+        world = World.of(layout, setup, new Scheduler(null), new Dice(1));
         seen = new Ledgers(layout, world.brokers(), world.scheduler());
         cluster = new Cluster(world);
         source = world.input(new LaneId(0, 0));

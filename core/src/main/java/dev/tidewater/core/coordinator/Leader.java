@@ -399,8 +399,13 @@ public final class Leader {
             detector.sweep();
             demotions.sweep(detector.isLogHealthy());
             autoPlanner.review();
-            formatRaiser.review();
-            upgrader.reviewRules();
+            // Only one of two layouts would get them.
+            if (succeeding.isOver() && !resizes.isUnderWay()) {
+                formatRaiser.review();
+                upgrader.reviewRules();
+            } else {
+                formatRaiser.hold();
+            }
             if (!losses.mayHaveLostStop()) {
                 succeeding.review();
                 resizes.review();

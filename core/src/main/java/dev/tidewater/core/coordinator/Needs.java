@@ -221,6 +221,11 @@ public final class Needs {
                         .noneMatch(lane -> reader(lane).ledger().mayReplayFormerLayout());
     }
 
+    /// For how long this layout has run. See [dev.tidewater.core.logbook.Seal#ledMs].
+    public long ledMs() {
+        return context.points().ledMs();
+    }
+
     public StoreHealth store() {
         return context.store();
     }

@@ -9,10 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /// All that passes between a job's leader and that of its successor. They run in one process, on different threads.
 public final class ResizeBoard {
-    /// What operators have chosen, and the successor is to keep.
+    /// The job's format and what operators have chosen, which the successor is to keep.
     ///
     /// @param rebalances the daily ones, each with the time up to which its turns have been planned
     public record Choices(
+            int format,
             Set<String> drained,
             boolean autopilot,
             Map<String, Long> rebalances,

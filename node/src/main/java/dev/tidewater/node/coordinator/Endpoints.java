@@ -38,6 +38,7 @@ import dev.tidewater.node.job.VersionStore;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -122,7 +123,11 @@ final class Endpoints {
                 name -> request.find(name, Values.between(0, BinSet.MAX_BINS)).orElse(0);
         Sizes sizes = new Sizes(
                 size.apply("lanes"), size.apply("bins"), size.apply("exchangeLanes"), size.apply("exchangeBins"));
-        return loop.command(leader -> leader.resizes().begin(sizes));
+        try (Topics topics = Topics.open(cluster.kafka())) {
+            Set<String> taken = new HashSet<>(topics.names());
+            taken.addAll(cluster.job().topics().keySet());
+            return loop.command(leader -> leader.resizes().begin(sizes, taken));
+        }
     }
 
     private Reply readiness() {

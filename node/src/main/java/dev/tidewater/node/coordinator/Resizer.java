@@ -24,7 +24,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
@@ -53,7 +52,7 @@ final class Resizer implements Runnable {
     private final Set<Integer> tidied = new HashSet<>();
 
     private @Nullable Coordination successor;
-    private Instant nextTidying = Instant.MIN;
+    private long nextTidyingNs = System.nanoTime();
 
     Resizer(CoordinatorNode node, Coordination own, VersionStore versions, Path scratch) {
         this.node = node;
@@ -167,14 +166,14 @@ final class Resizer implements Runnable {
         Resizing resizing = spec.resizing();
         int end = last.map(run -> run.incarnation() + (run.state() == ResizeRun.State.FAILED ? 1 : 0))
                 .orElse(spec.incarnation() + 1);
-        Instant expiry =
-                Instant.ofEpochMilli(spec.startMs()).plus(own.cluster.config().get(Setting.INPUT_RETENTION));
+        long retentionMs = own.cluster.config().get(Setting.INPUT_RETENTION).toMillis();
         for (int each = resizing == null ? spec.incarnation() + 1 : resizing.firstIncarnation();
-                each < end && Instant.now().isAfter(nextTidying);
+                each < end && System.nanoTime() - nextTidyingNs >= 0;
                 each++) {
             try {
                 if (tidied.contains(each)
-                        || (each == spec.incarnation() && Instant.now().isBefore(expiry))
+                        || (each == spec.incarnation()
+                                && own.loop.view(leader -> leader.needs().ledMs()) < retentionMs)
                         || (each <= spec.incarnation()
                                 && !own.loop.view(leader -> leader.needs().standsAlone()))) {
                     continue;
@@ -187,7 +186,7 @@ final class Resizer implements Runnable {
                 tidied.add(each);
             } catch (IOException | KafkaException e) {
                 LOG.warn("What a resize has left behind is deleted later: {}", e.toString());
-                nextTidying = Instant.now().plus(RETRY);
+                nextTidyingNs = System.nanoTime() + RETRY.toNanos();
             }
         }
     }

@@ -11,12 +11,11 @@ import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.job.BridgeLimits;
-import dev.tidewater.node.job.JobRecord;
+import dev.tidewater.node.job.SinkRetention;
 import dev.tidewater.node.job.StoredAmendments;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
@@ -60,11 +59,10 @@ final class TopicWatch implements Runnable {
 
     private void checkAll() {
         try {
-            // A leader of an earlier release would leave the sinks to grow.
-            boolean trimsSinks = loop.view(Coordinator::round).format() >= Formats.FIFTH;
+            int format = loop.view(Coordinator::round).format();
             List<String> problems = Stream.concat(
-                            trimsSinks ? raiseBridgeLimits() : Stream.empty(),
-                            cluster.layout().topics().stream().flatMap(topic -> check(topic, trimsSinks)))
+                            format >= Formats.FIFTH ? raiseBridgeLimits() : Stream.empty(),
+                            cluster.layout().topics().stream().flatMap(topic -> check(topic, format)))
                     .distinct()
                     .toList();
             var _ = loop.view(leader -> {
@@ -90,7 +88,8 @@ final class TopicWatch implements Runnable {
         }
     }
 
-    private Stream<String> check(Topic topic, boolean trimsSinks) {
+    /// Before the fifth format, a leader of an earlier release may come, which would leave the sinks to grow.
+    private Stream<String> check(Topic topic, int format) {
         TopicState state;
         try {
             state = new TopicSetup(topics).inspect(topic, cluster.job().durability());
@@ -102,17 +101,16 @@ final class TopicWatch implements Runnable {
                         ? Stream.empty()
                         : Stream.of("the settings of topic %s have been changed: %s"
                                 .formatted(topic.name(), String.join("; ", state.faults()))),
-                trimsSinks && topic.use() == Topic.Use.SINK ? protect(state) : Stream.empty());
+                format >= Formats.FIFTH && topic.use() == Topic.Use.SINK ? protect(state, format) : Stream.empty());
     }
 
     /// Keeps Kafka from removing output that a takeover or a restore point needs.
-    private Stream<String> protect(TopicState sink) {
+    private Stream<String> protect(TopicState sink, int format) {
         String name = sink.topic().name();
         if (sink.topic().isCompactedSink()) {
             return delayCompaction(name, sink.compactionLag());
         }
-        Duration retention = sink.retention();
-        return retention == null ? Stream.empty() : takeOver(name, retention, sink.hasOwnRetention());
+        return takeOver(sink, format);
     }
 
     private Stream<String> delayCompaction(String sink, Duration lag) {
@@ -133,16 +131,10 @@ final class TopicWatch implements Runnable {
         }
     }
 
-    /// @param isOwn false if the sink has only fallen back to the brokers' default, which replaces no earlier choice
-    private Stream<String> takeOver(String sink, Duration retention, boolean isOwn) {
-        UnaryOperator<JobRecord> adoption = job ->
-                isOwn || !job.sinkRetentionsMs().containsKey(sink) ? job.withSinkRetention(sink, retention) : job;
+    private Stream<String> takeOver(TopicState state, int format) {
+        String sink = state.topic().name();
         try {
-            if (isOwn) {
-                stored.keepRetention(sink, retention);
-            }
-            new TopicTrimmer(topics).takeOver(sink, () -> cluster.job().amend(topics, adoption));
-            LOG.info("Topic {} had a retention.ms of {}, and is now trimmed by the leader", sink, retention.toMillis());
+            new SinkRetention(topics, stored, cluster.job(), format >= Formats.SIXTH).heed(state);
             return Stream.empty();
         } catch (IOException e) {
             LOG.warn("The leader takes over the trimming of {} once the store answers: {}", sink, e.toString());

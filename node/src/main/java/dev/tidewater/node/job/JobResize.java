@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /// The steps of a resize that need the store or the job's record. Each blocks, and may be repeated by any leader.
@@ -63,7 +64,7 @@ public record JobResize(Cluster cluster, Topics topics) {
                     .findSuccessor(run.incarnation())
                     .orElseThrow(() -> new IOException("the store lacks the job's new layout"));
             Map<String, TopicIdentity> identities =
-                    createTopics(new Layout(cluster.layout().graph(), spec));
+                    createTopics(new Layout(cluster.layout().graph(), spec), store);
             var _ = takeOver(
                     cluster.job().with(new JobRecord.Incarnation(spec, identities), null),
                     Objects.requireNonNull(run.takeover()));
@@ -81,8 +82,9 @@ public record JobResize(Cluster cluster, Topics topics) {
                     .checkGrowth(sourcesOf(layout).stream()
                             .filter(source -> job.topics().containsKey(source.name()))
                             .toList());
+            demandOwnNames(layout);
             TopicClaims.checkAdded(topics, layout, addedIn(layout));
-            Map<String, TopicIdentity> identities = createTopics(layout);
+            Map<String, TopicIdentity> identities = createTopics(layout, store);
             JobVersion version = JobVersion.newestOf(savepoint.job().upgrades());
             Division division = new Division(layout.of(version, versions.graph(version)), store, Set.of(), means);
             JobRecord.Incarnation next = new JobRecord.Incarnation(
@@ -103,18 +105,38 @@ public record JobResize(Cluster cluster, Topics topics) {
                 .toList();
     }
 
-    private Map<String, TopicIdentity> createTopics(Layout next) {
-        Map<String, TopicIdentity> all = new TreeMap<>(cluster.job().topics());
+    private Map<String, TopicIdentity> createTopics(Layout next, CheckpointStore store) throws IOException {
         List<Topic> added = addedIn(next);
-        TopicSetup setup = new TopicSetup(topics);
-        setup.create(added, cluster.job().durability());
-        all.keySet()
-                .removeAll(ownTopicsOf(cluster.layout(), cluster.job().spec().incarnation()));
-        added.forEach(topic -> all.put(topic.name(), topics.identify(topic.name())));
+        new TopicSetup(topics).create(added, cluster.job().durability());
+        Map<String, TopicIdentity> made = new TreeMap<>();
+        added.forEach(topic -> made.put(topic.name(), topics.identify(topic.name())));
+        Map<String, TopicIdentity> left = new TreeMap<>(cluster.job().topics());
+        left.keySet().retainAll(namesIn(cluster.layout()));
+        left.keySet().removeAll(namesIn(next));
+        StoredAmendments stored = new StoredAmendments(store);
+        stored.keepOwnTopics(next.spec().incarnation(), made);
+        stored.keepOwnTopics(cluster.job().spec().incarnation(), left);
+
+        Map<String, TopicIdentity> all = new TreeMap<>(cluster.job().topics());
+        all.keySet().removeAll(left.keySet());
+        all.putAll(made);
         sourcesOf(next)
                 .forEach(source -> all.computeIfPresent(
                         source.name(), (_, was) -> new TopicIdentity(was.id(), source.partitions())));
         return all;
+    }
+
+    private static Set<String> namesIn(Layout layout) {
+        return layout.topics().stream().map(Topic::name).collect(Collectors.toSet());
+    }
+
+    /// A leader of 0.5.0 may have given the resize its number.
+    private void demandOwnNames(Layout next) {
+        for (Topic topic : next.topics()) {
+            if (topic.use() == Topic.Use.EXCHANGE && cluster.job().topics().containsKey(topic.name())) {
+                throw new UserError("the job has a topic %s already; give the command again".formatted(topic.name()));
+            }
+        }
     }
 
     /// The topics of the sources' lanes that only the job writes to: annexes, and the copies of bridged topics.
@@ -180,7 +202,7 @@ public record JobResize(Cluster cluster, Topics topics) {
     ///
     /// @param sizes at least as large as it was
     public void remove(int incarnation, Sizes sizes) throws IOException {
-        amend(newest -> incarnationAfter(newest) == incarnation ? newest.withSuccessor(null) : newest);
+        JobRecord job = amend(newest -> incarnationAfter(newest) == incarnation ? newest.withSuccessor(null) : newest);
         JobSpec spec = cluster.job().spec();
         Resizing resizing = spec.resizing();
         boolean isFirst = resizing != null && incarnation == resizing.firstIncarnation();
@@ -194,10 +216,14 @@ public record JobResize(Cluster cluster, Topics topics) {
             }
         }
         removeSavepoint(incarnation);
-        new TopicSetup(topics)
-                .delete(ownTopicsOf(cluster.layout(), incarnation).stream()
-                        .filter(topics.names()::contains)
-                        .toList());
+        try (CheckpointStore store = cluster.openStore()) {
+            // An upgrade or a restore may have taken one over.
+            new TopicSetup(topics)
+                    .delete(new StoredAmendments(store)
+                            .ownTopicsLeft(incarnation, topics).stream()
+                                    .filter(name -> !job.topics().containsKey(name))
+                                    .toList());
+        }
     }
 
     public void removeSavepoint(int incarnation) throws IOException {

@@ -9,6 +9,7 @@ import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
 import dev.tidewater.core.model.Topic;
+import dev.tidewater.core.model.TopicNames;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.TopicIdentity;
@@ -164,7 +165,12 @@ public final class JobRestore implements AutoCloseable {
         List<String> reloaded = former == null ? List.of() : former.tablesToReload(graph, request.droppedState());
         JobSpec sized = JobCreation.spec(config, handover.bridgeStarts(graph, reloaded));
         Layout plain = new Layout(graph, sized);
-        int incarnation = replaced == null ? 1 : replaced.spec().incarnation() + 1;
+        int incarnation = replaced == null
+                ? 1
+                : TopicNames.freeIncarnation(
+                        graph.name(),
+                        replaced.spec().incarnation(),
+                        replaced.topics().keySet());
         Restoration start = new Restoration(
                 request.url(),
                 savepoint.id(),

@@ -2,10 +2,13 @@ package dev.tidewater.node.job;
 
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Migration;
+import dev.tidewater.kafka.TopicIdentity;
+import dev.tidewater.kafka.Topics;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +26,11 @@ public record StoredAmendments(CheckpointStore store) {
     }
 
     private record Retention(long ms) {}
+
+    private record OwnTopics(Map<String, TopicIdentity> topics) {}
+
+    /// @param isLifted whether the operator has since taken the sink's retention away
+    record Mark(boolean isLifted) {}
 
     void keepMigration(JobRecord job) throws IOException {
         Migration migration = job.spec().migration();
@@ -47,7 +55,38 @@ public record StoredAmendments(CheckpointStore store) {
         return "layout-" + incarnation + ".1";
     }
 
-    public void keepRetention(String sink, Duration retention) throws IOException {
+    /// Notes the topics that no other layout of the job uses, and that go when this one does.
+    void keepOwnTopics(int incarnation, Map<String, TopicIdentity> topics) throws IOException {
+        PackedJson.put(store, FOLDER, topicsOf(incarnation), new OwnTopics(topics));
+    }
+
+    /// Those of them that are still there. One that somebody has made anew is another topic.
+    List<String> ownTopicsLeft(int incarnation, Topics kafka) throws IOException {
+        return PackedJson.find(store, FOLDER, topicsOf(incarnation), OwnTopics.class).stream()
+                .flatMap(own -> own.topics().entrySet().stream())
+                .filter(own -> kafka.isStill(own.getKey(), own.getValue()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private static String topicsOf(int incarnation) {
+        return "topics-" + incarnation + ".1";
+    }
+
+    /// See [SinkRetention].
+    void keepMark(String sink, boolean isLifted) throws IOException {
+        PackedJson.put(store, FOLDER, markOf(sink), new Mark(isLifted));
+    }
+
+    Optional<Mark> findMark(String sink) throws IOException {
+        return PackedJson.find(store, FOLDER, markOf(sink), Mark.class);
+    }
+
+    private static String markOf(String sink) {
+        return "marked-" + sink + ".1";
+    }
+
+    void keepRetention(String sink, Duration retention) throws IOException {
         PackedJson.put(store, FOLDER, retentionOf(sink), new Retention(retention.toMillis()));
     }
 
@@ -55,12 +94,19 @@ public record StoredAmendments(CheckpointStore store) {
     public Map<String, Duration> sinkRetentions(JobRecord job) throws IOException {
         Map<String, Duration> all = new HashMap<>();
         for (var recorded : job.sinkRetentionsMs().entrySet()) {
-            long storedMs = PackedJson.find(store, FOLDER, retentionOf(recorded.getKey()), Retention.class)
-                    .map(Retention::ms)
-                    .orElse(0L);
+            if (findMark(recorded.getKey()).filter(Mark::isLifted).isPresent()) {
+                continue;
+            }
+            long storedMs = retentionMs(recorded.getKey());
             all.put(recorded.getKey(), Duration.ofMillis(Math.max(recorded.getValue(), storedMs)));
         }
         return all;
+    }
+
+    long retentionMs(String sink) throws IOException {
+        return PackedJson.find(store, FOLDER, retentionOf(sink), Retention.class)
+                .map(Retention::ms)
+                .orElse(0L);
     }
 
     private static String retentionOf(String sink) {

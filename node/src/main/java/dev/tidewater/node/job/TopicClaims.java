@@ -7,6 +7,7 @@ import dev.tidewater.core.bridge.Leftovers;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Topic;
+import dev.tidewater.core.model.TopicNames;
 import dev.tidewater.kafka.BlockingLog;
 import dev.tidewater.kafka.FenceSelfTest;
 import dev.tidewater.kafka.Topics;
@@ -85,6 +86,9 @@ final class TopicClaims {
     }
 
     private static List<String> checkOthers(Topics kafka, Layout layout, Set<String> existing, Intents intents) {
+        TopicNames.clashIn(layout).ifPresent(name -> {
+            throw new UserError("The job needs the name %s for a topic of its own. Name another.".formatted(name));
+        });
         Set<String> jobs = existing.stream()
                 .flatMap(name -> Stream.of(".job", SCRATCH)
                         .filter(name::endsWith)
@@ -114,7 +118,8 @@ final class TopicClaims {
     }
 
     private static boolean owns(JobRecord job, String topic) {
-        return job.topics().containsKey(topic) && !job.spec().startOffsets().containsKey(topic);
+        return (job.topics().containsKey(topic) && !job.spec().startOffsets().containsKey(topic))
+                || job.ofSuccessor().filter(next -> owns(next, topic)).isPresent();
     }
 
     private static void checkUnused(Topics kafka, BlockingLog log, Layout layout, Topic topic) {

@@ -5,15 +5,28 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.broker.LocalBrokers;
 import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.Topic;
 import dev.tidewater.kafka.Durability;
 import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.KafkaConfig;
+import dev.tidewater.kafka.TopicIdentity;
+import dev.tidewater.kafka.TopicSetup;
+import dev.tidewater.kafka.TopicState;
 import dev.tidewater.kafka.Topics;
+import dev.tidewater.node.Waits;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.config.ConfigResource;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -99,5 +112,70 @@ class AmendmentsTest {
                 null,
                 null,
                 null);
+    }
+
+    @Test
+    void aShortRetentionCanBeTakenBack(@TempDir Path dir) throws Exception {
+        try (var brokers = LocalBrokers.start(dir.resolve("kafka"), 1);
+                Admin admin = Admin.create(Map.of("bootstrap.servers", brokers.bootstrap()));
+                Topics kafka = Topics.open(new KafkaConfig(brokers.bootstrap()));
+                CheckpointStore store =
+                        CheckpointStore.open(dir.resolve("store").toString())) {
+            Topic sink = new Topic("out", 1, Topic.Use.SINK);
+            new TopicSetup(kafka).create(List.of(sink), Durability.REPLICATED);
+            SinkRetention leader = new SinkRetention(
+                    kafka, new StoredAmendments(store), withStore("s").propose(kafka), true);
+
+            assertThat(retentionAfter("5000", admin, leader)).isEqualTo(Duration.ofSeconds(5));
+            assertThat(retentionAfter(null, admin, leader)).isEqualTo(Duration.ofDays(7));
+            assertThat(retentionAfter("1000", admin, leader)).isEqualTo(Duration.ofSeconds(1));
+            assertThat(retentionAfter("-1", admin, leader)).isNull();
+            assertThat(retentionAfter("864000000", admin, leader)).isEqualTo(Duration.ofDays(10));
+            assertThat(retentionAfter(null, admin, leader)).isEqualTo(Duration.ofDays(10));
+        }
+    }
+
+    /// Sets or removes the sink's `retention.ms`, and returns what the leader trims it by.
+    private static @Nullable Duration retentionAfter(@Nullable String value, Admin admin, SinkRetention leader)
+            throws Exception {
+        Supplier<TopicState> state = () ->
+                new TopicSetup(leader.topics()).inspect(new Topic("out", 1, Topic.Use.SINK), Durability.REPLICATED);
+        TopicState before = state.get();
+        var change = new AlterConfigOp(
+                new ConfigEntry("retention.ms", value),
+                value == null ? AlterConfigOp.OpType.DELETE : AlterConfigOp.OpType.SET);
+        admin.incrementalAlterConfigs(Map.of(new ConfigResource(ConfigResource.Type.TOPIC, "out"), List.of(change)))
+                .all()
+                .get();
+        Waits.until(
+                Duration.ofMinutes(1), Duration.ofMillis(20), () -> !state.get().equals(before));
+        leader.heed(state.get());
+        Waits.until(
+                Duration.ofMinutes(1), Duration.ofMillis(20), () -> state.get().retention() == null);
+        leader.heed(state.get());
+        return leader.stored()
+                .sinkRetentions(JobRecord.read(leader.topics(), "job").orElseThrow())
+                .get("out");
+    }
+
+    @Test
+    void onlyTheVeryTopicsThatALayoutMadeAreLeftToDelete(@TempDir Path dir) throws Exception {
+        try (var brokers = LocalBrokers.start(dir.resolve("kafka"), 1);
+                Topics kafka = Topics.open(new KafkaConfig(brokers.bootstrap()));
+                CheckpointStore store =
+                        CheckpointStore.open(dir.resolve("store").toString())) {
+            new TopicSetup(kafka)
+                    .create(
+                            Stream.of("made.2", "remade.2", "live.2")
+                                    .map(name -> new Topic(name, 1, Topic.Use.EXCHANGE))
+                                    .toList(),
+                            Durability.REPLICATED);
+            StoredAmendments stored = new StoredAmendments(store);
+            TopicIdentity earlier = new TopicIdentity("earlier", 1);
+            stored.keepOwnTopics(2, Map.of("made.2", kafka.identify("made.2"), "remade.2", earlier, "gone.2", earlier));
+
+            assertThat(stored.ownTopicsLeft(2, kafka)).containsExactly("made.2");
+            assertThat(stored.ownTopicsLeft(3, kafka)).isEmpty();
+        }
     }
 }

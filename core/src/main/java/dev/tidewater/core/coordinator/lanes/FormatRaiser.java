@@ -29,8 +29,7 @@ public final class FormatRaiser {
     }
 
     public void review() {
-        int format = ledger.state().format();
-        if (format < Formats.NEWEST) {
+        if (ledger.state().format() < Formats.NEWEST) {
             if (!lanes.stream().allMatch(Lane::isOpen)
                     || roster.members().stream().anyMatch(this::mayBeOlder)) {
                 lastDoubtMs = clock.nowMs();
@@ -39,6 +38,17 @@ public final class FormatRaiser {
                 ledger.decide(new ClusterRecord.FormatRaised(Formats.NEWEST));
             }
         }
+        raiseLanes();
+    }
+
+    /// Takes the place of [#review] while the job is to keep its format.
+    public void hold() {
+        lastDoubtMs = clock.nowMs();
+        raiseLanes();
+    }
+
+    private void raiseLanes() {
+        int format = ledger.state().format();
         for (Lane lane : lanes) {
             if (lane.isSettled() && lane.ledger().format() < format) {
                 lane.raiseFormat(format);

@@ -56,7 +56,8 @@ public final class Plans {
         this.planningQueue = planningQueue;
         this.views = views;
         this.clock = clock;
-        this.previews = new Previews(ledger.state(), roster, clock);
+        this.previews = new Previews(
+                layout.spec().incarnation(), ledger.state().leader().term(), roster, clock);
         this.schedules = new Schedules(ledger, clock);
         this.lastId = ledger.state().lastPlan();
     }

@@ -1,6 +1,5 @@
 package dev.tidewater.core.coordinator.planning;
 
-import dev.tidewater.core.coordinator.cluster.ClusterState;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
@@ -21,21 +20,22 @@ final class Previews {
     /// @param takers the ids of the writers that could be given bins
     record Kept(Plan plan, long startAtMs, long madeMs, List<Long> takers) {}
 
-    private final ClusterState state;
+    private final String prefix;
     private final Roster roster;
     private final Clock clock;
     private final SequencedMap<String, Kept> kept = new LinkedHashMap<>();
     private long count;
 
-    Previews(ClusterState state, Roster roster, Clock clock) {
-        this.state = state;
+    /// Terms begin again in each layout and restored job, and a ledger that loses records gives one twice.
+    Previews(int incarnation, long term, Roster roster, Clock clock) {
+        this.prefix = "p%d.%d-%s-".formatted(incarnation, term, Long.toString(clock.wallMs(), Character.MAX_RADIX));
         this.roster = roster;
         this.clock = clock;
     }
 
-    /// Returns its id, which no other term uses.
+    /// Returns its id, which no other leader uses.
     String keep(Plan plan, long startAtMs) {
-        String id = "p" + state.leader().term() + "-" + ++count;
+        String id = prefix + ++count;
         kept.put(id, new Kept(plan, startAtMs, clock.nowMs(), takers()));
         if (kept.size() > MOST) {
             kept.pollFirstEntry();
@@ -54,7 +54,7 @@ final class Previews {
         if (preview == null) {
             throw new RefusedException(
                     RefusedException.Kind.NOT_FOUND,
-                    ("there is no preview '%s'; previews end when a plan is applied or the leader changes, so see the"
+                    ("there is no preview '%s'; previews end when a plan is applied, the leader changes or the job is resized, so see the"
                                     + " plans, and preview again")
                             .formatted(id));
         }

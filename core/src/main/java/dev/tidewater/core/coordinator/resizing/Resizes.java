@@ -22,6 +22,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Topic;
+import dev.tidewater.core.model.TopicNames;
 import dev.tidewater.core.resize.Pause;
 import dev.tidewater.core.resize.ResizeBoard;
 import dev.tidewater.core.resize.ResizeRun;
@@ -88,6 +89,11 @@ public final class Resizes {
 
     /// Begins a resize. A size of 0 stays as it is. Asking again for the same sizes is harmless.
     public CompletableFuture<ResizeRun> begin(Sizes asked) {
+        return begin(asked, layout.topics().stream().map(Topic::name).toList());
+    }
+
+    /// The same, with the names of all topics that exist.
+    public CompletableFuture<ResizeRun> begin(Sizes asked, Collection<String> taken) {
         Sizes present = Sizes.of(layout.spec());
         Sizes sizes = asked.orThoseOf(present);
         ResizeRun last = settled();
@@ -105,7 +111,8 @@ public final class Resizes {
             throw refused(why);
         });
         doublings = 0;
-        return record(ResizeRun.of(last.incarnation() + 1, sizes, State.SAVING, last.lastPause()));
+        int incarnation = TopicNames.freeIncarnation(layout.graph().name(), last.incarnation(), taken);
+        return record(ResizeRun.of(incarnation, sizes, State.SAVING, last.lastPause()));
     }
 
     private Optional<String> obstacle() {
@@ -116,8 +123,9 @@ public final class Resizes {
         if (!ledger.state().acceptances().isEmpty()) {
             return Optional.of("the job has accepted a loss" + instead);
         }
-        if (JobVersion.newestOf(ledger.state().upgrades()).fromMs()
-                > context.clock().wallMs()) {
+        if (ledger.hasUnread(ClusterRecord.Upgraded.class)
+                || JobVersion.newestOf(ledger.state().upgrades()).fromMs()
+                        > context.clock().wallMs()) {
             return Optional.of("an upgrade has yet to begin; resize the job after that");
         }
         return Optional.ofNullable(savepoints.obstacle());
@@ -180,6 +188,11 @@ public final class Resizes {
         if (isRecorded() && run.equals(view())) {
             change(run.in(failure == null ? State.FOLLOWING : State.FAILED, failure));
         }
+    }
+
+    /// Whether the job may have a successor, now or soon.
+    public boolean isUnderWay() {
+        return !isRecorded() || ledger.state().isResizing();
     }
 
     /// Whether the lanes are to get no other order.

@@ -88,6 +88,7 @@ public final class Succeeding {
     static ResizeBoard.Choices choicesIn(ClusterState state) {
         SavepointBook book = state.savepoints();
         return new ResizeBoard.Choices(
+                state.format(),
                 new TreeSet<>(state.drained()),
                 state.autopilot(),
                 new TreeMap<>(state.schedules()),
@@ -102,6 +103,9 @@ public final class Succeeding {
         ClusterLedger ledger = context.ledger();
         ResizeBoard.Choices own = choicesIn(ledger.state());
         if (!own.equals(wanted) && !ledger.hasUnread(ClusterRecord.Decision.class)) {
+            if (own.format() < wanted.format()) {
+                ledger.decide(new ClusterRecord.FormatRaised(wanted.format()));
+            }
             Stream.concat(own.drained().stream(), wanted.drained().stream())
                     .forEach(worker -> ledger.decide(
                             new ClusterRecord.Drained(worker, wanted.drained().contains(worker))));

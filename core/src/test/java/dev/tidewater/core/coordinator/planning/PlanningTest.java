@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.Fixtures;
 import dev.tidewater.core.coordinator.Rig;
+import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.core.coordinator.view.ScheduleView;
 import dev.tidewater.core.ledger.LedgerRecord.Follow;
 import dev.tidewater.core.ledger.LedgerRecord.Unfollow;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Restoration;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.plan.Daily;
 import dev.tidewater.core.plan.Plan;
@@ -339,5 +342,32 @@ class PlanningTest {
         rig.startWriter("w2");
         rig.run(500);
         return rig;
+    }
+
+    @Test
+    void aPreviewOfAnEarlierLayoutStartsNoPlanOfALaterOne() {
+        Rig former = Rig.running(4, 0);
+        String shown = former.await(former.leader().previewDrain("w0")).preview();
+        Restoration start = new Restoration(
+                "",
+                "",
+                1,
+                Restoration.FirstState.NONE,
+                2,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                Restoration.Inheritance.NONE);
+        Rig later = new Rig(
+                new Layout(former.layout.graph(), former.layout.spec().restoredBy(start)),
+                CoordinatorSettings.DEFAULT.withExpectedWorkers(2).withStandbys(0));
+        later.startCoordinator("c0");
+        later.startWriter("w0");
+        later.startWriter("w1");
+        later.run(2_000);
+        later.await(later.leader().previewDrain("w1"));
+
+        assertThatThrownBy(() -> later.leader().applyPreview(shown, 0)).hasMessageContaining("there is no preview");
     }
 }

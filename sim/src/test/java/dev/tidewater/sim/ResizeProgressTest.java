@@ -1,0 +1,78 @@
+package dev.tidewater.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Partitioning;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.resize.Sizes;
+import dev.tidewater.sim.cluster.Cluster;
+import dev.tidewater.sim.cluster.Resizer;
+import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.fault.Archivist;
+import dev.tidewater.sim.world.Scheduler;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/// Resizes beside old nodes, wrong clocks and slow lanes.
+class ResizeProgressTest {
+    private static final Sizes SIZES = new Sizes(2, 8, 1, 2);
+
+    private static Resizer begin(ClockScene scene, List<String> taken) {
+        Resizer resizer = new Resizer(scene.cluster, _ -> {});
+        scene.cluster.leaders().getFirst().run(leader -> {
+            var _ = leader.resizes().begin(SIZES, taken);
+        });
+        return resizer;
+    }
+
+    private static Cluster finish(ClockScene scene, Resizer resizer, int seconds) {
+        for (int second = 0; second < seconds && resizer.result().isEmpty(); second++) {
+            Archivist.doChores(scene.cluster);
+            scene.sendFor(1);
+        }
+        assertThat(resizer.result())
+                .as(() -> scene.leader().resizes().view().toString())
+                .isPresent();
+        scene.sendFor(25);
+        scene.killAll();
+        scene.cluster = resizer.result().orElseThrow();
+        scene.pass(15);
+        assertThat(scene.answered()).isEqualTo(scene.sent());
+        assertThat(scene.eventsInAllWindows()).isEqualTo(scene.sent().size());
+        return scene.cluster;
+    }
+
+    @Test
+    void theFormatAndTheRulesRiseOnlyAfterTheTakeover() {
+        try (ClockScene scene = new ClockScene(
+                Partitioning.JAVA, Formats.FIFTH, Setup.standard(2, 1).withRealState())) {
+            while (scene.cluster.leader() == null || !scene.leader().status().running()) {
+                scene.world.scheduler().runFor(50 * Scheduler.MS);
+            }
+            Resizer resizer = begin(scene, List.of());
+            scene.sendFor(15);
+            assertThat(scene.leader().round().format()).isEqualTo(Formats.FIFTH);
+            assertThat(scene.leader().status().upgrades().versions()).isEmpty();
+
+            finish(scene, resizer, 60);
+            assertThat(scene.leader().round().format()).isEqualTo(Formats.NEWEST);
+            assertThat(scene.leader().status().upgrades().versions()).hasSize(1);
+        }
+    }
+
+    @Test
+    void aNumberIsSkippedIfATopicHasItAlready() {
+        try (ClockScene scene = running()) {
+            Cluster resized = finish(scene, begin(scene, List.of("job.exchange.all.2")), 60);
+            assertThat(resized.recorded().stage(1).topic()).isEqualTo("job.exchange.all.3");
+        }
+    }
+
+    private static ClockScene running() {
+        ClockScene scene = new ClockScene(
+                Partitioning.JAVA, Formats.NEWEST, Setup.standard(2, 1).withRealState());
+        scene.pass(5);
+        scene.sendFor(3);
+        return scene;
+    }
+}
