@@ -3,6 +3,8 @@ package dev.tidewater.core.savepoint;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
+import java.util.OptionalLong;
 
 /// Savepoints that recur.
 ///
@@ -19,6 +21,15 @@ public record SavepointSchedule(String url, long everyMs, int keep, long nextMs)
         int query = url.startsWith("s3://") && url.contains("?") ? url.indexOf('?') : url.length();
         return url.substring(0, query).replaceFirst("/+$", "") + "/" + FOLDER.format(Instant.ofEpochMilli(timeMs))
                 + url.substring(query);
+    }
+
+    /// The time after which a folder is named, if it is one of a schedule's.
+    public static OptionalLong timeOf(String folder) {
+        try {
+            return OptionalLong.of(FOLDER.parse(folder, Instant::from).toEpochMilli());
+        } catch (DateTimeParseException _) {
+            return OptionalLong.empty();
+        }
     }
 
     /// The same, with all turns up to a time done. Those that were missed are not made up for.

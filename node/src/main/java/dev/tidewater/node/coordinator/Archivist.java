@@ -1,7 +1,10 @@
 package dev.tidewater.node.coordinator;
 
 import dev.tidewater.core.coordinator.savepoints.Chore;
+import dev.tidewater.core.coordinator.view.SavepointsView;
 import dev.tidewater.core.savepoint.SaveOrder;
+import dev.tidewater.core.savepoint.SavepointRun;
+import dev.tidewater.core.savepoint.SavepointSchedule;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Retries;
@@ -73,15 +76,11 @@ final class Archivist implements Runnable {
 
     private @Nullable String failureOf(Chore chore) {
         String url = chore.run().url();
-        // A folder that has been deleted already is made again, so that it does not seem to be away.
-        try (CheckpointStore place = chore instanceof Chore.Seal || url.startsWith(SaveOrder.RESIZE)
-                ? cluster.placeOf(url)
-                : CheckpointStore.open(url)) {
-            SavepointWriter writer = new SavepointWriter(place, cluster.job().id());
+        try {
             switch (chore) {
-                case Chore.Claim _ -> writer.claim();
-                case Chore.Seal seal -> writer.seal(completedFromKafka(writer, versions.copyTo(writer, seal.job())));
-                case Chore.Delete _ -> writer.delete(cluster.layout().lanes());
+                case Chore.Claim _ -> claim(url);
+                case Chore.Seal seal -> seal(seal);
+                case Chore.Delete _ -> retire(chore.run());
             }
             return null;
         } catch (SavepointException | UserError e) {
@@ -89,5 +88,32 @@ final class Archivist implements Runnable {
         } catch (IOException | RuntimeException e) {
             return "the leader cannot write to " + url + ": " + e;
         }
+    }
+
+    private void claim(String url) throws IOException {
+        try (CheckpointStore place =
+                url.startsWith(SaveOrder.RESIZE) ? cluster.placeOf(url) : CheckpointStore.open(url)) {
+            own().claim(place);
+        }
+    }
+
+    private void seal(Chore.Seal seal) throws IOException {
+        try (CheckpointStore place = cluster.placeOf(seal.run().url())) {
+            SavepointWriter writer = new SavepointWriter(place, cluster.job().id());
+            writer.seal(completedFromKafka(writer, versions.copyTo(writer, seal.job())));
+        }
+    }
+
+    private void retire(SavepointRun old) throws IOException {
+        SavepointsView view = loop.view(leader -> leader.savepoints().view());
+        SavepointSchedule schedule = view.schedule();
+        if (schedule != null) {
+            own().retire(old, schedule, view.runs(), cluster.layout().lanes());
+        }
+    }
+
+    private OwnSavepoints own() {
+        String route = cluster.job().store(cluster.config());
+        return new OwnSavepoints(cluster.job().id(), route.equals(cluster.job().store()) ? "" : route);
     }
 }

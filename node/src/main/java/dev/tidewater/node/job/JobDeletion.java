@@ -6,6 +6,7 @@ import dev.tidewater.kafka.FenceSelfTest;
 import dev.tidewater.kafka.TopicSetup;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.UserError;
+import dev.tidewater.state.savepoint.SavepointWriter;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.util.List;
@@ -64,16 +65,10 @@ public final class JobDeletion {
         new JobWrites(kafka, layout).demandStopped();
         List<String> topics = topics();
         try (CheckpointStore files = store == null ? null : CheckpointStore.attach(store)) {
-            boolean isOwn = files != null && files.list(StoreClaim.FOLDER).contains(job.id());
-            new TopicSetup(kafka).delete(topics.subList(0, topics.size() - 1));
-            if (files != null && isOwn) {
-                for (String folder : Stream.concat(
-                                files.folders().stream().filter(FOLDERS.asMatchPredicate()),
-                                Stream.of(StoreClaim.FOLDER))
-                        .toList()) {
-                    files.deleteAll(folder, files.list(folder));
-                }
+            if (files != null && files.list(StoreClaim.FOLDER).contains(job.id())) {
+                empty(files);
             }
+            new TopicSetup(kafka).delete(topics.subList(0, topics.size() - 1));
             new TopicSetup(kafka).delete(List.of(topics.getLast()));
             if (files != null) {
                 files.removeIfEmpty();
@@ -84,5 +79,23 @@ public final class JobDeletion {
                             .formatted(store, e.getMessage()),
                     e);
         }
+    }
+
+    /// This comes before the topics go, since only the ledger proves whose store it is.
+    private void empty(CheckpointStore files) throws IOException {
+        if (!StoreToken.isOf(kafka, files, job)) {
+            throw new UserError(
+                    ("The store %s was last used with other logs than these, so another copy of this cluster may need it."
+                                    + " Nothing has been deleted. Add --keep-store to delete the job without its store.")
+                            .formatted(store));
+        }
+        // Release 0.5.0 let a savepoint lie in the store's own place, where the two share the folder of code.
+        boolean sparesCode = SavepointWriter.hasBegunIn(files);
+        for (String folder : files.folders()) {
+            if (FOLDERS.matcher(folder).matches() && !(sparesCode && folder.equals("versions"))) {
+                files.deleteAll(folder, files.list(folder));
+            }
+        }
+        files.deleteAll(StoreClaim.FOLDER, files.list(StoreClaim.FOLDER));
     }
 }

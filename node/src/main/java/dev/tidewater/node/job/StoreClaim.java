@@ -1,6 +1,7 @@
 package dev.tidewater.node.job;
 
 import dev.tidewater.node.config.UserError;
+import dev.tidewater.state.savepoint.SavepointWriter;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.util.List;
@@ -8,17 +9,21 @@ import java.util.UUID;
 
 /// An empty file in the store, named by the job's id. Two jobs in one store would collect each other's checkpoints.
 final class StoreClaim {
-    static final String FOLDER = "job";
+    static final String FOLDER = CheckpointStore.JOB_FOLDER;
     private static final String PROBE = "probe";
     /// Like any temporary file, a bid is no claim.
     private static final String BID = ".bid.tmp";
 
     private StoreClaim() {}
 
-    /// Sees that the store can be written, and that no job has it, before its URL is recorded for good.
+    /// Sees that the store can be written, and that no job or savepoint has it, before its URL is recorded for good.
     static void checkFree(String url) {
         try (CheckpointStore store = CheckpointStore.open(url)) {
             demandOnly(store, url, PROBE);
+            if (SavepointWriter.hasBegunIn(store)) {
+                throw new UserError(
+                        "The store " + url + " holds a savepoint. Give the job a directory or prefix of its own.");
+            }
             store.put(FOLDER, PROBE, _ -> {});
             store.delete(FOLDER, PROBE);
         } catch (IOException | IllegalArgumentException e) {

@@ -1,5 +1,6 @@
 package dev.tidewater.node.job;
 
+import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.LogbookStore;
 import dev.tidewater.core.logbook.RestorePoint;
@@ -52,6 +53,13 @@ public final class StoredLogbook implements LogbookStore {
     /// The resize that has ended this layout. It is as [#readNow].
     Optional<ResizeRun> findTakeover() {
         return readEntry(Logbook.Stopped.NAME + SUFFIX).map(entry -> ((Logbook.Stopped) entry).resize());
+    }
+
+    /// The landmarks of the cluster's ledger in a layout's logbook. There are none before a leader has run.
+    static List<Sighting> tokenIn(CheckpointStore whole, String layoutSuffix) throws IOException {
+        return PackedJson.find(whole, FOLDER + layoutSuffix, Logbook.ClusterPage.NAME + SUFFIX, Logbook.Entry.class)
+                .map(page -> ((Logbook.Page) page).sightings())
+                .orElse(List.of());
     }
 
     private Optional<Logbook.Entry> readEntry(String name) {

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.broker.LocalBrokers;
+import dev.tidewater.core.log.Landmark;
+import dev.tidewater.core.log.Sighting;
+import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.kafka.BlockingLog;
 import dev.tidewater.kafka.KafkaConfig;
@@ -12,6 +15,7 @@ import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.Config;
+import dev.tidewater.state.store.CheckpointStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,6 +53,21 @@ class JobDeletionTest {
                     .hasMessageContaining("--keep-store");
             assertThat(kafka.names()).contains("fleet.ledger", "fleet.job");
 
+            // The original of which this Kafka is a copy has run on.
+            Logbook.Entry page = new Logbook.ClusterPage(
+                    0, List.of(new Sighting(layout.clusterLedger(), Landmark.reached(99))), List.of());
+            StoredLogbook logbook = new StoredLogbook(CheckpointStore.attach(store.toString()));
+            logbook.write(page).join();
+            assertThatThrownBy(new JobDeletion(kafka, first, layout, Set.of(), store.toString())::run)
+                    .hasMessageContainingAll("another copy", "--keep-store");
+            assertThat(kafka.names()).contains("fleet.ledger", "fleet.job");
+            assertThat(state).exists();
+            logbook.delete(page).join();
+
+            Path manifest = Files.writeString(
+                    Files.createDirectory(store.resolve("savepoint")).resolve("manifest.json"), "");
+            Path savedCode = Files.writeString(
+                    Files.createDirectories(store.resolve("versions")).resolve("jar"), "");
             // An earlier attempt got this far.
             new TopicSetup(kafka).delete(List.of("fleet.ledger"));
             awaitGone(kafka, "fleet.ledger");
@@ -60,6 +79,9 @@ class JobDeletionTest {
                     .containsExactly("fleet.telemetry");
             assertThat(state).doesNotExist();
             assertThat(notes).exists();
+            assertThat(savedCode).exists();
+            assertThatThrownBy(() -> StoreClaim.checkFree(store.toString())).hasMessageContaining("holds a savepoint");
+            Files.delete(manifest);
             assertThat(JobCreation.ensure(config, _ -> {}).id()).isNotEqualTo(first.id());
         }
     }

@@ -3,12 +3,14 @@ package dev.tidewater.state.savepoint;
 import static dev.tidewater.state.savepoint.SavepointManifest.CODE_FOLDER;
 import static dev.tidewater.state.savepoint.SavepointManifest.FOLDER;
 import static dev.tidewater.state.savepoint.SavepointManifest.NAME;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -25,15 +27,35 @@ public final class SavepointWriter {
         this.claim = CLAIM_PREFIX + owner;
     }
 
-    /// Takes the place, unless it has a whole savepoint or another owner's partial one. Of two owners that try at once,
-    /// at most one succeeds.
+    /// Whether the place has anybody's savepoint, whole or not.
+    public static boolean hasBegunIn(CheckpointStore place) throws IOException {
+        return place.list(FOLDER).stream().anyMatch(name -> name.equals(NAME) || name.startsWith(CLAIM_PREFIX));
+    }
+
+    /// Takes the place, unless it is a job's store, or has a whole savepoint or another owner's partial one. Of two
+    /// owners that try at once, at most one succeeds.
     public void claim() throws IOException {
+        claim("");
+    }
+
+    /// The same, with a note by which copies of one owner can tell their savepoints apart.
+    public void claim(String note) throws IOException {
         requireFree();
-        store.put(FOLDER, claim, _ -> {});
+        store.put(FOLDER, claim, out -> out.write(note.getBytes(UTF_8)));
         requireFree();
     }
 
+    /// The note of this owner's claim, if it has claimed the place.
+    public Optional<String> note() throws IOException {
+        return store.list(FOLDER).contains(claim)
+                ? Optional.of(new String(store.get(FOLDER, claim), UTF_8))
+                : Optional.empty();
+    }
+
     private void requireFree() throws IOException {
+        if (store.list(CheckpointStore.JOB_FOLDER).stream().anyMatch(name -> !name.isEmpty())) {
+            throw new SavepointException(store + " is a job's store; choose another place");
+        }
         List<String> names = store.list(FOLDER);
         if (names.contains(NAME)) {
             throw new SavepointException(store + " has a savepoint already; choose another place, or delete that one");

@@ -11,6 +11,9 @@ import java.util.List;
 /// [NoSuchFileException] and [EOFException] mean that the store is there and the bytes are not. Any other
 /// [IOException] means that the store is away, and the call may be repeated. `toString` names it in error messages.
 public interface CheckpointStore extends AutoCloseable {
+    /// Where a job marks a store as its own.
+    String JOB_FOLDER = "job";
+
     /// A file's bytes. A store may ask for them more than once, on any thread, but never twice at a time.
     interface Content {
         void writeTo(OutputStream out) throws IOException;
@@ -54,7 +57,7 @@ public interface CheckpointStore extends AutoCloseable {
     /// Fills the first `length` bytes of `into`.
     void read(String folder, String name, long offset, byte[] into, int length) throws IOException;
 
-    /// The names in a folder, which need not exist.
+    /// The names of the files in a folder, which need not exist. What lies deeper is no part of this store.
     List<String> list(String folder) throws IOException;
 
     /// The names of all folders. A view of part of a store does not give them.

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /// A store in a directory that all workers can reach. A file is synced, renamed into place, and its folder synced.
@@ -87,8 +88,16 @@ final class DirectoryStore implements CheckpointStore {
 
     @Override
     public List<String> list(String folder) throws IOException {
-        try (Stream<Path> files = Files.list(root.resolve(folder))) {
-            return files.map(file -> file.getFileName().toString()).sorted().toList();
+        // A marker in a folder is that of another store, which lies there.
+        return namesIn(root.resolve(folder), path -> !path.endsWith(MARKER) && !Files.isDirectory(path));
+    }
+
+    private List<String> namesIn(Path directory, Predicate<Path> isWanted) throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.filter(isWanted)
+                    .map(file -> file.getFileName().toString())
+                    .sorted()
+                    .toList();
         } catch (NoSuchFileException e) {
             requirePresent();
             return List.of();
@@ -97,9 +106,7 @@ final class DirectoryStore implements CheckpointStore {
 
     @Override
     public List<String> folders() throws IOException {
-        return list("").stream()
-                .filter(name -> Files.isDirectory(root.resolve(name)))
-                .toList();
+        return namesIn(root, Files::isDirectory);
     }
 
     @Override

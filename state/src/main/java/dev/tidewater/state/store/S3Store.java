@@ -206,6 +206,7 @@ final class S3Store implements CheckpointStore {
         return call(() ->
                 client.listObjectsV2Paginator(request -> request.bucket(bucket).prefix(start)).contents().stream()
                         .map(object -> object.key().substring(start.length()))
+                        .filter(name -> !name.contains("/"))
                         .toList());
     }
 

@@ -178,4 +178,11 @@ class SavepointTest {
         new SavepointWriter(store(), "job").delete(lanes);
         assertThat(place()).doesNotExist();
     }
+
+    @Test
+    void aJobsStoreIsNoPlaceForASavepoint() throws IOException {
+        store().put("job", "an-id", _ -> {});
+
+        assertThatThrownBy(new SavepointWriter(store(), "job")::claim).hasMessageContaining("is a job's store");
+    }
 }

@@ -117,6 +117,7 @@ class CheckpointStoreTest {
                     throw new IOException("the source is corrupt");
                 }))
                 .hasMessageContaining("corrupt");
+        store.put("lane/another-store", "deeper", out -> out.write(bytes));
         assertThat(store.list("lane")).containsExactly("one", "two");
         assertThat(store.get("lane", "one")).isEqualTo(bytes);
         assertThat(store.folders()).contains("lane", "lane2").doesNotContain("tidewater-store");
