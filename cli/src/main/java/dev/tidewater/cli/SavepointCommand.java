@@ -5,6 +5,7 @@ import dev.tidewater.core.model.UsersText;
 import dev.tidewater.core.savepoint.SavepointRun;
 import dev.tidewater.node.Operator;
 import dev.tidewater.node.SavepointCalls;
+import dev.tidewater.node.config.Secrets;
 import dev.tidewater.node.config.Values;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +81,7 @@ final class SavepointCommand extends ClusterAction {
             throw new IllegalArgumentException("expected a folder or s3://bucket/prefix");
         }
         return urlOrPath.contains(":/")
-                ? urlOrPath
+                ? Secrets.plainStore(urlOrPath)
                 : Path.of(urlOrPath).toAbsolutePath().normalize().toString();
     }
 

@@ -11,6 +11,7 @@ public final class Secrets {
     private static final Pattern LOGIN = Pattern.compile("^(.*?://)?.*@", Pattern.DOTALL);
     private static final Pattern S3_URL =
             Pattern.compile("s3://[^@?]+(\\?(endpoint|region)=[^@&?]+(&(endpoint|region)=[^@&?]+)?)?");
+    private static final Pattern FILE_URL = Pattern.compile("file:(?!//[^/]*@).*");
     private static final Pattern TOKEN = Pattern.compile("\\p{XDigit}{32,}$");
 
     private Secrets() {}
@@ -31,11 +32,11 @@ public final class Secrets {
         return TOKEN.matcher(LOGIN.matcher(text).replaceAll("$1(hidden)@")).replaceAll("(hidden)");
     }
 
-    /// A store's URL goes into the job's record and into messages, so it must hold nothing else.
-    static String plainStore(String text) {
+    /// The URL of a store or a savepoint goes into records, logs and messages, so it must hold nothing else.
+    public static String plainStore(String text) {
         if (text.isEmpty()
                 || (text.contains("://")
-                        && !text.startsWith("file:")
+                        && !FILE_URL.matcher(text).matches()
                         && !S3_URL.matcher(text).matches())) {
             throw new IllegalArgumentException("expected a directory, or s3://BUCKET/PREFIX?endpoint=URL&region=NAME;"
                     + " credentials go in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or in an AWS profile");

@@ -4,6 +4,7 @@ import static dev.tidewater.node.coordinator.Endpoints.get;
 import static dev.tidewater.node.coordinator.Endpoints.post;
 
 import dev.tidewater.core.savepoint.SavepointSchedule;
+import dev.tidewater.node.config.Secrets;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.config.Values;
 import dev.tidewater.node.http.Request;
@@ -54,6 +55,6 @@ record SavepointEndpoints(CoordinatorLoop loop) {
             throw new IllegalArgumentException("expected an absolute path, a file: URL or s3://bucket/prefix, of up to "
                     + LONGEST_URL + " characters");
         }
-        return text;
+        return Secrets.plainStore(text);
     }
 }

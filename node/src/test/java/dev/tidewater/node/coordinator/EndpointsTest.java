@@ -3,6 +3,7 @@ package dev.tidewater.node.coordinator;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.config.Config;
@@ -84,5 +85,22 @@ class EndpointsTest {
                 .orElseThrow()
                 .handler()
                 .apply(Request.get(path));
+    }
+
+    @Test
+    void aSavepointsUrlWithASecretIsRefusedWithoutBeingRepeated() {
+        for (String path : List.of("/api/savepoint", "/api/savepoint/schedule")) {
+            Route route = routes.stream()
+                    .filter(each -> each.path().equals(path))
+                    .findFirst()
+                    .orElseThrow();
+            for (String url :
+                    List.of("s3://b/p?endpoint=http://key:hunter2@127.0.0.1:1", "s3://b/p?secretKey=hunter2")) {
+                assertThatThrownBy(
+                                () -> route.handler().apply(Request.post(path).with("to", url)))
+                        .hasMessageContaining("credentials go in")
+                        .hasMessageNotContaining("hunter2");
+            }
+        }
     }
 }

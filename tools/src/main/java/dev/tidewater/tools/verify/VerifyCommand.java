@@ -10,6 +10,7 @@ import dev.tidewater.core.model.Restoration;
 import dev.tidewater.core.resize.Resizing;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.ClusterOptions;
+import dev.tidewater.node.config.Secrets;
 import dev.tidewater.node.config.Values;
 import dev.tidewater.node.job.Hosting;
 import dev.tidewater.node.job.JobRecord;
@@ -90,6 +91,9 @@ public final class VerifyCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException, IOException {
         if (shard.count() > 1 && run == null) {
             throw new IllegalArgumentException("--shard needs --run NAME, the same on every shard.");
+        }
+        if (from != null) {
+            Secrets.plainStore(from);
         }
         Hosting.USUAL.install();
         Cluster cluster = where.open();
