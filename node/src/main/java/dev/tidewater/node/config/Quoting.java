@@ -22,6 +22,10 @@ final class Quoting {
     static String read(String written) {
         Matcher quoted = QUOTED.matcher(written);
         if (quoted.matches()) {
+            if (mayEndEarlier(quoted.group(2), quoted.group(1))) {
+                throw new IllegalArgumentException(
+                        "put the comment on a line of its own; if it belongs to the value, use the other kind of quotes around the whole value");
+            }
             return quoted.group(2);
         }
         Matcher comment = COMMENT.matcher(written);
@@ -37,6 +41,14 @@ final class Quoting {
         boolean isPlain = !QUOTED.matcher(value).matches()
                 && !COMMENT.matcher(value).find()
                 && trim(value).equals(value);
-        return isPlain ? value : '"' + value + '"';
+        String quote = mayEndEarlier(value, "\"") ? "'" : "\"";
+        return isPlain ? value : quote + value + quote;
+    }
+
+    /// Whether text between two quotes can also be read as a shorter value, and a comment that ends with a quote.
+    private static boolean mayEndEarlier(String text, String quote) {
+        int end = text.indexOf(quote);
+        return end >= 0
+                && COMMENT.matcher(trim(text.substring(end + 1)) + quote).lookingAt();
     }
 }

@@ -197,4 +197,14 @@ class ConfigFileTest {
 
         assertThat(Setting.names()).allSatisfy(name -> assertThat(manual).contains("`" + name + "`"));
     }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"north\" # was \"south\"", "\"north\"# was \"south\"", "'north' ; was 'south'"})
+    void aCommentIsNeverTakenForPartOfAQuotedValue(String text) {
+        assertThatThrownBy(() -> file("param.words = " + text)).hasMessageContainingAll("line 1", "a line of its own");
+        assertThat(file().with(ConfigFile.ALL, "param.words", text)
+                        .config(ConfigFile.ALL)
+                        .under(Setting.PARAM_PREFIX))
+                .containsEntry("words", text);
+    }
 }
