@@ -6,8 +6,9 @@ import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 
-/// Numbers under a few names. Once it has [#MOST_NAMES], further names share [#OTHER], so a job that makes names from
-/// its data cannot fill the heap.
+/// Numbers under a few names. Only the [#MOST_NAMES] that sort first are kept and the others share [#OTHER], so a job
+/// that makes names from its data cannot fill the heap. A name that is among the first of a sum is among the first of
+/// each part too, so its number is whole.
 public final class Counts {
     public static final int MOST_NAMES = 32;
     public static final String OTHER = "(other)";
@@ -41,8 +42,17 @@ public final class Counts {
             }
         }
         if (size >= MOST_NAMES && !name.equals(OTHER)) {
-            add(OTHER, amount);
-            return;
+            int last = lastName();
+            if (last >= 0) {
+                long folded = amount;
+                if (name.compareTo(names[last]) < 0) {
+                    folded = amounts[last];
+                    names[last] = name;
+                    amounts[last] = amount;
+                }
+                add(OTHER, folded);
+                return;
+            }
         }
         if (size == names.length) {
             names = Arrays.copyOf(names, size + 1);
@@ -50,6 +60,19 @@ public final class Counts {
         }
         names[size] = name;
         amounts[size++] = amount;
+    }
+
+    /// The index of the name that sorts last, or -1 if there is room for another.
+    private int lastName() {
+        int last = -1;
+        int named = 0;
+        for (int i = 0; i < size; i++) {
+            if (!names[i].equals(OTHER)) {
+                named++;
+                last = last < 0 || names[i].compareTo(names[last]) > 0 ? i : last;
+            }
+        }
+        return named < MOST_NAMES ? -1 : last;
     }
 
     public void addAll(Counts more) {
