@@ -23,3 +23,17 @@ tests:
           - {labels: '{alertname="TidewaterRejectsInput"}', value: 1}
           - {labels: '{alertname="TidewaterLags"}', value: 1}
           - {labels: '{alertname="TidewaterStoreLosesFiles"}', value: 1}
+  # One of two jobs dies, as does a service that is not Tidewater's.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="alive"}', values: 1x21}
+      - {series: 'tidewater_leader{job="alive"}', values: 1x21}
+      - {series: 'up{job="dead"}', values: 1x10 0x10}
+      - {series: 'tidewater_leader{job="dead"}', values: 1x10 stale}
+      - {series: 'up{job="other"}', values: 1x10 0x10}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 10m, exp_samples: []}
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="TidewaterHasNoLeader", job="dead"}', value: 1}

@@ -3,7 +3,11 @@ groups:
   - name: tidewater
     rules:
       - alert: TidewaterHasNoLeader
-        expr: absent(tidewater_leader) or max by (job) (tidewater_leader) == 0
+        # A dead job has no series, so a job is known by those of the last day, for as long as it is scraped.
+        expr: >-
+          (max by (job) (up) and on (job) present_over_time(tidewater_leader[1d]) unless on (job) tidewater_leader == 1)
+          or max by (job) (tidewater_leader) == 0
+          or absent(tidewater_leader)
         for: 1m
         labels: {severity: critical}
         annotations:
