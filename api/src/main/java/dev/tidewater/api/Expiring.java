@@ -46,6 +46,11 @@ final class Expiring<K, I, O> implements KeyedFunction<K, I, O>, OwnTimers, Expi
     }
 
     @Override
+    public List<State> declared() {
+        return function.states();
+    }
+
+    @Override
     public Map<String, Long> livesMs() {
         Map<String, Long> livesMs = new HashMap<>();
         cellsByName.forEach((name, cells) -> livesMs.put(name, cells.lifeMs()));

@@ -10,11 +10,14 @@ import dev.tidewater.api.State;
 import dev.tidewater.api.TableView;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.graph.Counters;
+import dev.tidewater.api.graph.ExpiringStates;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.graph.OwnTimers;
 import dev.tidewater.core.log.Slice;
 import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -88,10 +91,20 @@ final class KeyedOperator implements Consumer<Object>, Context<Object, Object> {
 
     /// Adds the key's value states to `into`, as text.
     void describe(Map<String, String> into) {
-        for (State state : states) {
-            Object value = state instanceof ValueState<?> single ? get(single) : null;
+        if (node.function() instanceof ExpiringStates expiring) {
+            describe(expiring.declared(), expiring.viewOf(this), into);
+        } else {
+            describe(List.of(states), this, into);
+        }
+    }
+
+    private void describe(List<State> shown, Context<Object, Object> view, Map<String, String> into) {
+        for (State state : shown) {
+            Object value = state instanceof ValueState<?> single ? view.get(single) : null;
             if (value != null) {
-                into.put(nameOf(state), value.toString());
+                into.put(
+                        nameOf(state),
+                        value instanceof byte[] bytes ? HexFormat.of().formatHex(bytes) : value.toString());
             }
         }
     }

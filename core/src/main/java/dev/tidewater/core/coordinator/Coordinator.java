@@ -218,7 +218,7 @@ public final class Coordinator implements AutoCloseable {
 
     /// Finds a key's bin and owner, and asks the owner for its state.
     public CompletableFuture<KeyView> lookup(int stage, byte[] key) {
-        return leading().lookups().lookup(stage, key);
+        return leading().lookups().lookup(stage, key, savepoints().view().stoppedMs() != 0);
     }
 
     /// Evens out load.

@@ -40,7 +40,7 @@ final class Lookups {
         this.lastRequest = term << Integer.SIZE; // An answer meant for another leader then matches nothing.
     }
 
-    CompletableFuture<KeyView> lookup(int stageIndex, byte[] key) {
+    CompletableFuture<KeyView> lookup(int stageIndex, byte[] key, boolean isJobOver) {
         Stage stage = Plans.stage(layout, stageIndex);
         if (key.length == 0 || stage.kind() == Stage.Kind.BRIDGE) {
             throw new RefusedException(RefusedException.Kind.INVALID, "give a key, and a stage that is not a bridge");
@@ -60,7 +60,7 @@ final class Lookups {
         outbox.send(
                 head.writer().id(),
                 new CoordinatorMessage.Inspect(
-                        lastRequest, stageIndex, Base64.getEncoder().encodeToString(key)));
+                        lastRequest, stageIndex, Base64.getEncoder().encodeToString(key), isJobOver));
         return answer;
     }
 

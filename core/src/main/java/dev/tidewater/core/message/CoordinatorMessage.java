@@ -65,5 +65,7 @@ public sealed interface CoordinatorMessage {
     record CutOff(String coordinator) implements CoordinatorMessage {}
 
     /// Asks a key's owner for its value states. It answers with [WorkerMessage.KeyState].
-    record Inspect(long request, int stage, String keyBase64) implements CoordinatorMessage {}
+    ///
+    /// @param isJobOver whether the job has stopped at a final savepoint for good
+    record Inspect(long request, int stage, String keyBase64, boolean isJobOver) implements CoordinatorMessage {}
 }

@@ -4,8 +4,10 @@ import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.Link;
 import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.worker.context.WriterContext;
@@ -42,6 +44,7 @@ public final class KeyInspector {
         final long presentMs;
 
         final boolean isOfExchange;
+        final boolean isJobOver;
         /// The time that the lane has yet to pass, or [Long#MAX_VALUE].
         long awaitedMs = Long.MAX_VALUE;
         /// In a source that waits, the events read by then lie in the agenda, at times up to this one.
@@ -57,14 +60,20 @@ public final class KeyInspector {
             end = context.log().provenEnd(stage.partition(lane.index()));
             askedMs = context.clock().nowMs();
             isOfExchange = stage.kind() == Stage.Kind.EXCHANGE;
-            boolean mayFollowBridge =
-                    isOfExchange && context.layout().stages().stream().anyMatch(context.layout()::hasSourceTime);
-            presentMs = mayFollowBridge ? Long.MIN_VALUE : context.presentMs();
+            isJobOver = inspection.isJobOver();
+            presentMs = followsBridge(context.layout(), stage) ? Long.MIN_VALUE : context.presentMs();
+        }
+
+        private static boolean followsBridge(Layout layout, Stage stage) {
+            Channel inlet = new Channel.Exchange(stage.index());
+            return layout.stages().stream()
+                    .filter(feeder -> feeder.channels().contains(inlet))
+                    .anyMatch(feeder -> layout.hasSourceTime(feeder) || followsBridge(layout, feeder));
         }
 
         boolean isMetBy(Holding holding, Holding.Copy copy) {
             if (copy.cursor.hasStopped()) {
-                return true;
+                return isJobOver || holding.frontierMs() > presentMs;
             }
             if (end.state() != Future.State.SUCCESS || copy.cursor.position() < end.resultNow()) {
                 return false;
