@@ -5,10 +5,13 @@ import static dev.tidewater.kafka.LoopTime.MS;
 import dev.tidewater.core.log.Hole;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Log.Isolation;
+import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -294,5 +297,15 @@ final class Fetcher {
 
     List<Sighting> losses() {
         return losses;
+    }
+
+    Map<Partition, Long> withheldMs() {
+        Map<Partition, Long> longest = new HashMap<>();
+        for (KafkaReader reader : readers) {
+            if (reader.withheldMs() > 0) {
+                longest.merge(reader.route.partition, reader.withheldMs(), Math::max);
+            }
+        }
+        return longest;
     }
 }

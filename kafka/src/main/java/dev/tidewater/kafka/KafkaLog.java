@@ -275,6 +275,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public Map<Partition, Long> withheldMs() {
+        return fetcher.withheldMs();
+    }
+
+    @Override
     public List<String> silentFollowers() {
         return offsets.silentFollowers();
     }

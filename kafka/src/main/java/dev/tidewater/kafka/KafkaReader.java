@@ -52,6 +52,10 @@ final class KafkaReader implements LogReader {
     /// The end that the latest answer reported, or -1 before the first.
     private long end = -1;
 
+    /// A high watermark that lay beyond that end, because of an open transaction, and when it was reported.
+    private long withheldEnd;
+
+    private long withheldNs;
     private long notBeforeNs;
     private long remoteWaitNs;
     private long gatherNs;
@@ -163,6 +167,11 @@ final class KafkaReader implements LogReader {
             records.discard();
             fetcher.remove(this);
         }
+    }
+
+    /// For how long answers have shown that an open transaction keeps records from it.
+    long withheldMs() {
+        return gap == null && atEnd() && end < withheldEnd ? (answeredNs - withheldNs) / MS : 0;
     }
 
     boolean hasGap() {
@@ -380,6 +389,10 @@ final class KafkaReader implements LogReader {
         boolean committed = isolation == Isolation.COMMITTED;
         answerDueNs = Long.MAX_VALUE;
         end = endOf(answer);
+        if (end >= withheldEnd || answer.highWatermark() < withheldEnd) {
+            withheldEnd = answer.highWatermark();
+            withheldNs = answeredNs;
+        }
         if (answer.records() instanceof MemoryRecords batches && batches.sizeInBytes() > 0) {
             take(
                     committed ? withoutDoubtfulTransactions(batches.buffer()) : batches.buffer(),

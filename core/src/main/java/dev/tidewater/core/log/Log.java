@@ -109,6 +109,11 @@ public interface Log {
         return List.of();
     }
 
+    /// The partitions in which a reader waits at an open transaction, and for how long each has.
+    default Map<Partition, Long> withheldMs() {
+        return Map.of();
+    }
+
     /// Why it cannot connect to a broker that is said to be up, such as a refused login.
     default @Nullable String connectionFailure() {
         return null;

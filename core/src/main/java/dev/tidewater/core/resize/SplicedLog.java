@@ -252,6 +252,11 @@ public final class SplicedLog implements Log {
     }
 
     @Override
+    public Map<Partition, Long> withheldMs() {
+        return log.withheldMs();
+    }
+
+    @Override
     public List<String> silentFollowers() {
         return log.silentFollowers();
     }

@@ -76,6 +76,7 @@ public final class MemoryLog implements Log {
 
     public long throttledMs;
     public long partitionsAgeMs;
+    public Map<Partition, Long> withheldMs = Map.of();
     public List<String> silentFollowers = List.of();
     /// One for each reader that has been opened.
     public final List<Partition> reads = new ArrayList<>();
@@ -306,6 +307,11 @@ public final class MemoryLog implements Log {
     @Override
     public String failure() {
         return null;
+    }
+
+    @Override
+    public Map<Partition, Long> withheldMs() {
+        return withheldMs;
     }
 
     @Override

@@ -19,6 +19,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Signer;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -137,5 +138,15 @@ class ReportedLagTest {
     private void elapse(long ms) {
         rig.time.nowMs += ms;
         rig.time.wallMs += ms;
+    }
+
+    @Test
+    void inputBehindAnOpenTransactionIsLateAndNamed() {
+        rig.log.withheldMs = Map.of(rig.layout.stage(0).partition(0), 45_000L);
+        run(3_000);
+
+        assertThat(rig.leader.loads.getLast().lagMs()).isZero();
+        assertThat(rig.leader.loads.getLast().stageLagsMs()).containsEntry(0, 45_000L);
+        assertThat(rig.problems()).singleElement().asString().contains("open transaction", "in-0");
     }
 }

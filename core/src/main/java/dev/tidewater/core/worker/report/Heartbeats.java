@@ -24,6 +24,9 @@ public final class Heartbeats {
     /// A coordinator that has not repeated its notice for so long has Kafka again, or is gone.
     private static final long CUT_OFF_MS = 1_000;
 
+    /// Producers that work commit sooner.
+    private static final long LONG_TRANSACTION_MS = 30_000;
+
     private final WriterContext context;
     private final Link link;
     private final LossWitness witness;
@@ -120,6 +123,12 @@ public final class Heartbeats {
             String text = "it waits for the broker at " + address + ", an in-sync replica that does not answer it";
             problems.add(new WorkerMessage.Problem(null, BinSet.EMPTY, text));
         }
+        context.log().withheldMs().forEach((partition, heldMs) -> {
+            if (heldMs >= LONG_TRANSACTION_MS) {
+                String text = "a producer's open transaction holds back the records of " + partition + " until it ends";
+                problems.add(new WorkerMessage.Problem(null, BinSet.EMPTY, text));
+            }
+        });
         lanes.forEach(lane -> problems.addAll(lane.problems()));
         return problems;
     }

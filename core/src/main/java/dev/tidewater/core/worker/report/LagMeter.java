@@ -1,5 +1,6 @@
 package dev.tidewater.core.worker.report;
 
+import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.SourceOrder;
@@ -23,7 +24,8 @@ final class LagMeter {
     /// The time of each exchange lane's first waiting work, at the last report.
     private final Map<LaneId, Long> reportedDueMs = new HashMap<>();
 
-    Lags measure(List<LaneWorker> lanes, long presentMs, long sinceReportMs) {
+    /// @param withheldMs see [dev.tidewater.core.log.Log#withheldMs]
+    Lags measure(List<LaneWorker> lanes, Map<Partition, Long> withheldMs, long presentMs, long sinceReportMs) {
         long ownMs = 0;
         Map<Integer, Long> stagesMs = new TreeMap<>();
         for (LaneWorker lane : lanes) {
@@ -32,6 +34,11 @@ final class LagMeter {
             long unseenMs = slowest == null ? 0 : unseenMs(lane, sinceReportMs);
             ownMs = Math.max(ownMs, Math.max(lag.ownMs(), unseenMs));
             stagesMs.merge(lane.id.stage(), Math.max(lag.wholeMs(), unseenMs), Math::max);
+            withheldMs.forEach((partition, heldMs) -> {
+                if (partition.topic().equals(lane.stage.topic())) {
+                    stagesMs.merge(lane.id.stage(), heldMs, Math::max);
+                }
+            });
         }
         return new Lags(ownMs, stagesMs);
     }

@@ -155,7 +155,7 @@ public final class LoadMeter {
         if (elapsedMs < REPORT_MS) {
             return null;
         }
-        LagMeter.Lags lags = lagMeter.measure(lanes, context.presentMs(), elapsedMs);
+        LagMeter.Lags lags = lagMeter.measure(lanes, context.log().withheldMs(), context.presentMs(), elapsedMs);
         Account account = context.account()
                 .take(
                         takeP99Us(applyMs),
