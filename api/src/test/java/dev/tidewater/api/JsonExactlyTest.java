@@ -302,7 +302,7 @@ class JsonExactlyTest {
         refused(() -> read(Stamp.class, "{'at':'1970-01-01T00:00:01.123456Z'}"), "is no Timestamp");
         Stamp whole = read(Stamp.class, "{'at':'1970-01-01T00:00:01.123000Z'}");
         Codec<Stamp> sink = Codecs.json(Stamp.class).forUse(Use.SINK);
-        assertThat(Codecs.encode(sink, whole)).asString(UTF_8).isEqualTo("{\"at\":1123}");
+        assertThat(Codecs.encode(sink, whole)).asString(UTF_8).isEqualTo("{\"at\":\"1970-01-01T00:00:01.123+00:00\"}");
         assertThat(read(Stamp.class, "{'at':1123}")).isEqualTo(whole);
         whole.at.setNanos(123_456_000);
         refused(() -> Codecs.encode(sink, whole), "whole milliseconds");
@@ -362,7 +362,9 @@ class JsonExactlyTest {
         assertThat(read(Ping.class, "{'plain':'1970-01-01T05:00:01+05:00'}").plain)
                 .hasTime(1000);
         assertThat(read(Ping.class, "{'plain':'1970-01-02'}").plain).hasTime(86_400_000);
-        assertThat(read(Ping.class, "{'plain':'1000'}").plain).hasTime(1000);
+        assertThat(Jsons.formerly(() -> read(Ping.class, "{'plain':'1000'}")).plain)
+                .hasTime(1000);
+        refused(() -> read(Ping.class, "{'plain':'1000'}"), "has no unit");
         refused(() -> read(Ping.class, "{'plain':'Thu, 01 Jan 1970 00:00:01 +0000 PM'}"), "is no Date");
     }
 

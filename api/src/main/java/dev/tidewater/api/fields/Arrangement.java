@@ -32,6 +32,9 @@ enum Arrangement {
     REVERSED_HEAP('H'),
     SORTED('s'),
     REVERSED('S'),
+    /// An unmodifiable view of a set or map in `String.CASE_INSENSITIVE_ORDER`. Only the sixth rules and later write
+    /// it.
+    IGNORING_CASE('c'),
     BY_CONSTANT('e'),
     INSERTED('i'),
     /// The reversed view of a linked set or map, where what is added comes first.
@@ -132,6 +135,7 @@ enum Arrangement {
             case REVERSED_HEAP -> new PriorityQueue(Collections.reverseOrder());
             case SORTED -> new TreeSet();
             case REVERSED -> new TreeSet(Collections.reverseOrder());
+            case IGNORING_CASE -> new TreeSet(String.CASE_INSENSITIVE_ORDER);
             case BY_CONSTANT -> EnumSet.noneOf((Class) elementType);
             case INSERTED, ACCESSED -> new LinkedHashSet<>();
             case PREPENDED -> new LinkedHashSet<@Nullable Object>().reversed();
@@ -144,6 +148,7 @@ enum Arrangement {
         return switch (this) {
             case SORTED -> new TreeMap();
             case REVERSED -> new TreeMap(Collections.reverseOrder());
+            case IGNORING_CASE -> new TreeMap(String.CASE_INSENSITIVE_ORDER);
             case BY_CONSTANT -> new EnumMap(keyType);
             case PREPENDED -> new LinkedHashMap<@Nullable Object, @Nullable Object>().reversed();
             case NONE -> new UnorderedMap();

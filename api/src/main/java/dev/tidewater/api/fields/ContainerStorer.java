@@ -4,12 +4,13 @@ import com.fasterxml.jackson.databind.JavaType;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Form;
 import dev.tidewater.api.Nesting;
+import dev.tidewater.api.graph.Rules;
 import java.lang.reflect.Constructor;
-import java.lang.reflect.Modifier;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /// @param keyType of the elements or keys
 /// @param values null for a collection
 /// @param own makes the declared class, if no [Arrangement] can stand in for it
-/// @param isExact whether it takes only [KnownContainers]
+/// @param rules from the fourth on, it takes only [KnownContainers]
 /// @param isBlind see [Storers#isBlind]
 record ContainerStorer(
         Class<?> declared,
@@ -31,7 +32,7 @@ record ContainerStorer(
         Slot keys,
         @Nullable Slot values,
         @Nullable Constructor<?> own,
-        boolean isExact,
+        int rules,
         boolean isBlind)
         implements Storer {
     @SuppressWarnings("ArrayRecordComponent") // Never compared as a whole.
@@ -49,7 +50,7 @@ record ContainerStorer(
         JavaType keyType = type.isMapLikeType() ? type.getKeyType() : type.getContentType();
         Slot values = type.isMapLikeType() ? storers.slotFor(type.getContentType()) : null;
         return new ContainerStorer(
-                raw, keyType.getRawClass(), storers.slotFor(keyType), values, own, storers.isExact, storers.isBlind);
+                raw, keyType.getRawClass(), storers.slotFor(keyType), values, own, storers.rules, storers.isBlind);
     }
 
     private static boolean hasOwnFields(Class<?> type) {
@@ -57,18 +58,12 @@ record ContainerStorer(
                 && (!ObjectStorer.instanceFields(type).isEmpty() || hasOwnFields(type.getSuperclass()));
     }
 
-    /// Such as a `LinkedHashMap` that drops its eldest entry, which a plain one would not go on doing.
-    private static boolean altersAJdkClass(Class<?> type) {
-        Class<?> base = Storers.jdkBaseOf(type);
-        return base != type && base != Object.class && !Modifier.isAbstract(base.getModifiers());
-    }
-
     private Arrangement arrangementOf(Object container) {
         Class<?> type = container.getClass();
-        if (own == null ? altersAJdkClass(type) && !Arrangement.isStandIn(container) : type != declared) {
+        if (own == null ? Fields.altersAJdkClass(type) && !Arrangement.isStandIn(container) : type != declared) {
             throw Storers.notDeclared(container, declared);
         }
-        if (!isExact) {
+        if (rules < Rules.FOURTH) {
             return own == null ? Arrangement.of(container, keyType.isEnum()) : asItIs(Arrangement.isHashed(container));
         }
         Arrangement known = own == null
@@ -80,7 +75,7 @@ record ContainerStorer(
                                     + " use an ArrayList, ArrayDeque, PriorityQueue, or a hashed, linked or tree set or map")
                             .formatted(type.getName()));
         }
-        return known;
+        return own == null && rules >= Rules.SIXTH ? Shielded.arrangementOf(container, known) : known;
     }
 
     /// For the declared class, which orders its items itself.
@@ -141,7 +136,9 @@ record ContainerStorer(
                     collection.add(keys.read(in, inside));
                 }
             }
-            return collection;
+            return arrangement == Arrangement.IGNORING_CASE
+                    ? Collections.unmodifiableSequencedSet((SequencedSet<?>) collection)
+                    : collection;
         }
         var map = own == null
                 ? arrangement.newMap(keyType)
@@ -155,7 +152,9 @@ record ContainerStorer(
                 map.put(keys.read(in, inside), values.read(in, inside));
             }
         }
-        return map;
+        return arrangement == Arrangement.IGNORING_CASE
+                ? Collections.unmodifiableSequencedMap((SequencedMap<?, ?>) map)
+                : map;
     }
 
     @Override

@@ -5,22 +5,23 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import dev.tidewater.api.Default;
 import java.lang.reflect.Field;
 import org.jspecify.annotations.Nullable;
 
 /// Makes the values that [Default] declares.
-
-final class Defaults {
+public final class Defaults {
     private static final ObjectMapper JSON = JsonMapper.builder()
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS, DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .addModule(new Jdk8Module())
             .build();
 
     private Defaults() {}
 
     /// A fresh one each time, since the job may change it.
-    static @Nullable Object valueOf(Field field, JavaType type) {
+    public static @Nullable Object valueOf(Field field, JavaType type) {
         String text = field.getAnnotation(Default.class).value();
         try {
             return type.isEnumType() || type.hasRawClass(String.class)

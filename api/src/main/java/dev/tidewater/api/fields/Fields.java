@@ -1,8 +1,10 @@
 package dev.tidewater.api.fields;
 
+import com.fasterxml.jackson.databind.JavaType;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Form;
 import dev.tidewater.api.graph.Rules;
+import java.lang.reflect.Modifier;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -10,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 
 /// Stores objects of one class so that they come back as they were: every field, each number's class and scale, and
@@ -25,10 +28,28 @@ public final class Fields {
 
     /// @param rules the number of the [Rules] by which it writes. It reads what any have written.
     public Fields(Class<?> type, int rules) {
-        root = new Storers(true, false).slotFor(type);
-        earlier = new Storers(false, false).slotFor(type);
-        blind = new Storers(true, true).slotFor(type);
+        root = new Storers(Math.max(rules, Rules.FOURTH), false).slotFor(type);
+        earlier = new Storers(Rules.FOURTH - 1, false).slotFor(type);
+        blind = new Storers(Math.max(rules, Rules.FOURTH), true).slotFor(type);
         isExact = rules >= Rules.FOURTH;
+    }
+
+    /// Whether a field of this type holds a value, unlike a lock, a logger or a way back to what holds its owner.
+    public static boolean isData(JavaType type, Class<?> owner) {
+        Set<String> met = new HashSet<>();
+        return !type.isJavaLangObject()
+                && new Storers(Rules.SIXTH, false)
+                        .slotFor(type)
+                        .form(met)
+                        .flaws()
+                        .isEmpty()
+                && !met.contains("stored." + owner.getName());
+    }
+
+    /// Such as a `LinkedHashMap` that drops its eldest entry, which a plain one would not go on doing.
+    public static boolean altersAJdkClass(Class<?> type) {
+        Class<?> base = Storers.jdkBaseOf(type);
+        return base != type && base != Object.class && !Modifier.isAbstract(base.getModifiers());
     }
 
     /// The same by any rules. A flaw that only the later ones find is tolerated.

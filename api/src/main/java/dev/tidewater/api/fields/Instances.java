@@ -85,8 +85,12 @@ public final class Instances {
         }
     }
 
+    public static boolean isOptional(Class<?> type) {
+        return !type.isPrimitive() && absent(type) != null;
+    }
+
     /// What a field of this type is if nothing is stored for it.
-    static @Nullable Object absent(Class<?> type) {
+    public static @Nullable Object absent(Class<?> type) {
         if (type.isPrimitive()) {
             return Array.get(Array.newInstance(type, 1), 0);
         }
@@ -108,22 +112,22 @@ public final class Instances {
     }
 
     /// Whether `owner` can do without this field. A record can if its constructor is seen to take null for it, or if
-    /// it is an `Optional` that the constructor is not seen to need.
+    /// it is an `Optional` that the constructor does not look into.
     public static boolean mayLack(Class<?> owner, String field, Class<?> fieldType) {
         Constructor<?> constructor = owner.isRecord() ? constructorOf(owner) : null;
         if (fieldType.isPrimitive() || constructor == null) {
             return !fieldType.isPrimitive();
         }
         RecordComponent[] components = owner.getRecordComponents();
-        @Nullable Object[] with = sampleArguments(constructor, 0);
-        @Nullable Object[] without = with.clone();
+        @Nullable Object[] without = sampleArguments(constructor, 0);
+        boolean isOnlyKept = false;
         for (int i = 0; i < components.length; i++) {
             if (components[i].getName().equals(field)) {
                 without[i] = absent(fieldType);
+                isOnlyKept = isOptional(fieldType) && ClassFiles.onlyKeeps(constructor, i);
             }
         }
-        return attempt(constructor, without) != null
-                || (absent(fieldType) != null && attempt(constructor, with) == null);
+        return attempt(constructor, without) != null || isOnlyKept;
     }
 
     private static @Nullable Object[] sampleArguments(Constructor<?> constructor, int depth) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.type.TypeFactory;
+import dev.tidewater.api.graph.Rules;
 import java.lang.reflect.Field;
 import java.util.Collection;
 import java.util.HashMap;
@@ -22,14 +23,17 @@ final class Storers {
     /// The field whose type is being gone through.
     private @Nullable Field field;
 
-    /// Whether it writes by the fourth [dev.tidewater.api.graph.Rules] or later ones.
+    /// Whether it writes by the fourth [Rules] or later ones.
     final boolean isExact;
 
     /// Whether it writes a container with no order as one that was filled in sorted order. That is only to compare.
     final boolean isBlind;
 
-    Storers(boolean isExact, boolean isBlind) {
-        this.isExact = isExact;
+    final int rules;
+
+    Storers(int rules, boolean isBlind) {
+        this.rules = rules;
+        this.isExact = rules >= Rules.FOURTH;
         this.isBlind = isBlind;
     }
 

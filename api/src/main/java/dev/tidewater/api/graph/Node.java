@@ -30,8 +30,8 @@ public sealed interface Node {
             Partitioning partitioning)
             implements Node {
         public Source {
-            keyCodec = keyCodec.forUse(Use.SOURCE);
-            valueCodec = valueCodec.forUse(Use.SOURCE);
+            keyCodec = TopicInput.codecOf(keyCodec);
+            valueCodec = TopicInput.codecOf(valueCodec);
         }
 
         public Source with(Bridging other) {

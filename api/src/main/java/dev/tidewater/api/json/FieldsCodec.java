@@ -14,8 +14,10 @@ import java.util.function.Function;
 /// What a [JsonCodec] is in state and between stages. A job that Tidewater 0.1.0 created has JSON there, which this
 /// reads too. The next put stores the value's fields.
 ///
+/// @param hasDefaults whether a field that such JSON lacks is read as its [dev.tidewater.api.Default]
 /// @param forOther gives the class's codec for any use
-record FieldsCodec<T>(Class<T> valueClass, Fields fields, Function<Use, Codec<T>> forOther) implements Codec<T> {
+record FieldsCodec<T>(Class<T> valueClass, Fields fields, boolean hasDefaults, Function<Use, Codec<T>> forOther)
+        implements Codec<T> {
     @Override
     public String type() {
         return storedForm().toString();
@@ -23,7 +25,7 @@ record FieldsCodec<T>(Class<T> valueClass, Fields fields, Function<Use, Codec<T>
 
     @Override
     public Form storedForm() {
-        return StoredJson.isAsked() ? JsonForms.ofFirstRelease(valueClass, Use.STORED) : fields.form();
+        return StoredJson.isAsked() ? JsonForms.ofFirstRelease(valueClass, Use.STORED, hasDefaults) : fields.form();
     }
 
     @Override
@@ -45,7 +47,9 @@ record FieldsCodec<T>(Class<T> valueClass, Fields fields, Function<Use, Codec<T>
         }
         try {
             return requireNonNull(
-                    Mappers.FIRST.readValue(bytes, offset, length, valueClass), "the stored JSON is null");
+                    (hasDefaults ? Mappers.FIRST_WITH_DEFAULTS : Mappers.FIRST)
+                            .readValue(bytes, offset, length, valueClass),
+                    "the stored JSON is null");
         } catch (IOException e) {
             throw new IllegalArgumentException("these bytes are no stored value: " + JsonReasons.of(e), e);
         }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.databind.SerializationFeature;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Form;
@@ -14,6 +15,7 @@ import dev.tidewater.api.fields.Fields;
 import dev.tidewater.api.graph.JsonUses;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.api.graph.StoredJson;
+import dev.tidewater.api.graph.TopicInput;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +25,10 @@ import org.jspecify.annotations.Nullable;
 
 /// JSON whose bytes depend on the value alone. What only the job reads back is stored as [Fields] instead.
 public final class JsonCodec<T> implements Codec<T> {
-    private record Variant(int rules, @Nullable Use use) {
+    /// @param mayBeStored whether a job's own codec may keep the bytes in a key or in state
+    private record Variant(int rules, @Nullable Use use, boolean mayBeStored) {
         Variant with(Use other) {
-            return new Variant(rules, other);
+            return new Variant(rules, other, other == Use.SOURCE && !TopicInput.isAsked());
         }
     }
 
@@ -43,12 +46,14 @@ public final class JsonCodec<T> implements Codec<T> {
     private final Form form;
     private final ObjectReader reader;
     private final ObjectWriter writer;
+    private final ObjectWriter ofSubclasses;
+    private final @Nullable WholeKeys keys;
 
     /// What writing would lose. No job's definition checks a codec with no known use, such as one inside another.
     private final List<String> losses;
 
     public static <T> Codec<T> of(Class<T> valueClass) {
-        return of(valueClass, new Variant(Rules.ofCaller(), null));
+        return of(valueClass, new Variant(Rules.ofCaller(), null, true));
     }
 
     @SuppressWarnings("unchecked")
@@ -66,20 +71,35 @@ public final class JsonCodec<T> implements Codec<T> {
 
     private static <T> Codec<T> stored(Class<T> valueClass, Variant variant) {
         return new FieldsCodec<>(
-                valueClass, new Fields(valueClass, variant.rules), use -> of(valueClass, variant.with(use)));
+                valueClass,
+                new Fields(valueClass, variant.rules),
+                variant.rules >= Rules.SIXTH,
+                use -> of(valueClass, variant.with(use)));
     }
 
     private JsonCodec(Class<T> valueClass, Variant variant) {
         this.valueClass = valueClass;
         this.variant = variant;
         JsonForms forms = new JsonForms(variant.use, false);
-        form = forms.of(valueClass).with(forms.flaws.in(variant.use));
+        form = forms.of(valueClass).with(forms.flawsIn(variant.use));
         losses = variant.use == null ? forms.flaws.losses() : List.of();
-        ObjectMapper mapper = variant.rules >= Rules.FIFTH
-                ? Mappers.FIFTH
-                : variant.rules == Rules.FOURTH ? Mappers.FOURTH : Mappers.SECOND;
-        reader = mapper.readerFor(valueClass);
-        writer = mapper.writerFor(valueClass);
+        ObjectMapper mapper = Mappers.of(variant.rules, variant.use);
+        // A date that may be stored stays the number that it has always been.
+        ObjectWriter untyped =
+                variant.mayBeStored ? mapper.writer(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS) : mapper.writer();
+        reader = variant.mayBeStored
+                ? mapper.readerFor(valueClass).withAttribute(ExactDates.IN_MILLISECONDS, true)
+                : mapper.readerFor(valueClass);
+        writer = untyped.forType(valueClass);
+        boolean isKey = variant.use == Use.KEY;
+        ofSubclasses = variant.rules < Rules.SIXTH || isKey || namesItsCases(mapper) ? writer : untyped;
+        keys = variant.rules >= Rules.SIXTH && isKey ? new WholeKeys(valueClass, forms.flaws) : null;
+    }
+
+    /// If so, the declared class's writer goes by each value's own class. Otherwise it writes only its own fields.
+    private boolean namesItsCases(ObjectMapper mapper) {
+        return JsonForms.typeInfoOf(mapper.getSerializationConfig().introspectClassAnnotations(valueClass), null)
+                != null;
     }
 
     @Override
@@ -89,7 +109,7 @@ public final class JsonCodec<T> implements Codec<T> {
 
     @Override
     public Form storedForm() {
-        return StoredJson.isAsked() ? JsonForms.ofFirstRelease(valueClass, variant.use) : form;
+        return StoredJson.isAsked() ? JsonForms.ofFirstRelease(valueClass, variant.use, false) : form;
     }
 
     @Override
@@ -103,7 +123,12 @@ public final class JsonCodec<T> implements Codec<T> {
             throw new IllegalArgumentException(String.join("; ", losses));
         }
         try {
-            out.putBytes(writer.writeValueAsBytes(value));
+            byte[] bytes =
+                    (value == null || value.getClass() == valueClass ? writer : ofSubclasses).writeValueAsBytes(value);
+            if (keys != null && value != null) {
+                keys.check(value, bytes, reader, writer);
+            }
+            out.putBytes(bytes);
         } catch (IOException e) {
             throw new IllegalArgumentException("cannot be written as JSON: " + JsonReasons.of(e), e);
         }

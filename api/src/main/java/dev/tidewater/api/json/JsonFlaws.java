@@ -1,8 +1,5 @@
 package dev.tidewater.api.json;
 
-import com.fasterxml.jackson.annotation.JsonIgnore;
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
-import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
@@ -12,10 +9,10 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.deser.AbstractDeserializer;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.DefaultDeserializationContext;
+import com.fasterxml.jackson.databind.deser.ValueInstantiator;
 import com.fasterxml.jackson.databind.deser.impl.UnsupportedTypeDeserializer;
 import com.fasterxml.jackson.databind.introspect.AnnotatedField;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
-import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.ser.impl.UnknownSerializer;
 import com.fasterxml.jackson.databind.ser.impl.UnsupportedTypeSerializer;
@@ -23,6 +20,7 @@ import com.fasterxml.jackson.databind.ser.std.BeanSerializerBase;
 import dev.tidewater.api.Form;
 import dev.tidewater.api.Use;
 import dev.tidewater.api.graph.CodecFlaws;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
@@ -30,6 +28,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +45,12 @@ final class JsonFlaws {
     /// Always tolerated, since mending one changes the bytes of a job's keys.
     private final Set<String> inKeys = new TreeSet<>();
 
+    /// These two are tolerated, since a job may have been created with them.
+    private final Set<String> lateInReading = new TreeSet<>();
+
+    private final Set<String> lateInWriting = new TreeSet<>();
+    private final List<Class<?>> open = new ArrayList<>();
+
     JsonFlaws(ObjectMapper mapper) {
         this.mapper = mapper;
     }
@@ -58,10 +63,26 @@ final class JsonFlaws {
             case SINK -> Stream.of(inWriting);
             case KEY, STORED -> Stream.of(inReading, unset, inWriting, unwritten, inKeeping);
         };
-        return Stream.concat(
-                        kinds.flatMap(Set::stream).distinct().map(text -> new Form.Flaw(text, false)),
-                        inKeys.stream().filter(_ -> use == Use.KEY).map(text -> new Form.Flaw(text, true)))
+        Stream<Set<String>> late = switch (use) {
+            case null -> Stream.of();
+            case SOURCE -> Stream.of(lateInReading);
+            case SINK -> Stream.of(lateInWriting);
+            case KEY, STORED -> Stream.of(inKeys, lateInReading, lateInWriting);
+        };
+        List<String> refused = kinds.flatMap(Set::stream).toList();
+        return Stream.concat(refused.stream(), late.flatMap(Set::stream))
+                .distinct()
+                .map(text -> new Form.Flaw(text, !refused.contains(text)))
                 .toList();
+    }
+
+    /// The job's classes that may have subclasses, once for each place that declares one.
+    List<Class<?>> openClasses() {
+        return List.copyOf(open);
+    }
+
+    boolean hasUnseenFields() {
+        return !lateInReading.isEmpty() || !lateInWriting.isEmpty();
     }
 
     boolean isReadable() {
@@ -116,6 +137,9 @@ final class JsonFlaws {
         if (!isLibrary(type.getRawClass()) && !type.isContainerType()) {
             inspectFields(type, reader, writer);
         }
+        if (!isLibrary(type.getRawClass())) {
+            inspectClosely(type, reader, writer);
+        }
     }
 
     void hasUnknownCases(Class<?> type, boolean isReadable) {
@@ -163,38 +187,57 @@ final class JsonFlaws {
             String fate,
             String remedy,
             Set<String> flaws) {
-        Set<String> fields = new TreeSet<>();
-        JsonIgnoreProperties ignored = type.getClassInfo().getAnnotation(JsonIgnoreProperties.class);
-        for (AnnotatedField field : type.getClassInfo().fields()) {
-            JsonProperty property = field.getAnnotation(JsonProperty.class);
-            if (!field.isTransient()
-                    && !field.hasAnnotation(JsonIgnore.class)
-                    && (property == null || property.access() == JsonProperty.Access.AUTO)
-                    && (ignored == null || !List.of(ignored.value()).contains(field.getName()))) {
-                fields.add(field.getName());
-            }
-        }
-        fields.removeAll(ignoredAccessors(type));
+        Set<String> fields = namesOf(UnseenFields.meantIn(type));
         int withoutField = others == null ? 0 : 1;
         for (BeanPropertyDefinition property : properties) {
             withoutField += fields.remove(property.getInternalName()) ? 0 : 1;
         }
         if (fields.size() > withoutField) {
-            flaws.add("JSON would %s %s of %s: add %s or @JsonProperty, or else @JsonIgnore"
-                    .formatted(fate, fields, type.getBeanClass().getName(), remedy));
+            flaws.add(losing(fields, type.getBeanClass(), fate, remedy));
         }
     }
 
-    /// The fields whose getter or setter has `@JsonIgnore`.
-    private static Set<String> ignoredAccessors(BeanDescription type) {
-        Set<String> names = new TreeSet<>();
-        for (AnnotatedMethod method : type.getClassInfo().memberMethods()) {
-            if (method.hasAnnotation(JsonIgnore.class)) {
-                String name = method.getName().replaceFirst("^(get|set|is)(?=\\p{Lu})", "");
-                names.add(Character.toLowerCase(name.charAt(0)) + name.substring(1));
+    private static Set<String> namesOf(List<AnnotatedField> fields) {
+        return fields.stream().map(AnnotatedField::getName).collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private static String losing(Set<String> fields, Class<?> type, String fate, String remedy) {
+        return "JSON would %s %s of %s: add %s or @JsonProperty, or else @JsonIgnore"
+                .formatted(fate, fields, type.getName(), remedy);
+    }
+
+    static String dropping(List<AnnotatedField> fields, JavaType type) {
+        return type.isContainerType()
+                ? "JSON would drop %s of %s: keep the collection in a field instead of extending it, or add @JsonIgnore"
+                        .formatted(namesOf(fields), type.getRawClass().getName())
+                : losing(namesOf(fields), type.getRawClass(), "drop", "a getter");
+    }
+
+    /// Finds what no release before 0.6.0 refused.
+    private void inspectClosely(
+            JavaType type, @Nullable JsonDeserializer<?> reader, @Nullable JsonSerializer<?> writer) {
+        Class<?> raw = type.getRawClass();
+        UnseenFields unseen = UnseenFields.of(raw);
+        if (!unseen.unwritten().isEmpty() && (writer instanceof BeanSerializerBase || type.isContainerType())) {
+            lateInWriting.add(dropping(unseen.unwritten(), type));
+        }
+        if (!type.isFinal() && !type.isEnumType()) {
+            open.add(raw);
+        }
+        if (reader instanceof BeanDeserializerBase bean) {
+            ValueInstantiator maker = bean.getValueInstantiator();
+            if (!unseen.unread().isEmpty() && (maker.canCreateUsingDefault() || maker.canCreateFromObjectWith())) {
+                lateInReading.add(losing(namesOf(unseen.unread()), raw, "never set", "a setter"));
+            }
+            if (maker.canCreateFromObjectWith()) {
+                Stream.of(maker.getFromObjectArguments(mapper.getDeserializationConfig()))
+                        .filter(parameter ->
+                                parameter.isIgnorable() && parameter.getType().isPrimitive())
+                        .forEach(parameter -> lateInReading.add(
+                                "JSON ignores %s of %s, which as a primitive cannot be missing: box it"
+                                        .formatted(parameter.getName(), raw.getName())));
             }
         }
-        return names;
     }
 
     List<BeanPropertyDefinition> readProperties(JavaType type) {

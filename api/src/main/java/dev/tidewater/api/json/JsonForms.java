@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
+import dev.tidewater.api.Default;
 import dev.tidewater.api.Form;
 import dev.tidewater.api.Use;
 import dev.tidewater.api.fields.Instances;
@@ -26,6 +27,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /// Describes the JSON of a class, and has [JsonFlaws] look at each type in it.
@@ -37,11 +39,18 @@ final class JsonForms {
 
     private final Spelling spelling;
     private final boolean sortsAll;
+    private final boolean hasDefaults;
     private final Set<String> seen = new HashSet<>();
 
     /// @param use null if it is unknown, so that the bytes may be a key's
     /// @param sortsAll whether the JSON is that of 0.1.0, which wrote all kinds of set alike, and all kinds of map
     JsonForms(@Nullable Use use, boolean sortsAll) {
+        this(use, sortsAll, false);
+    }
+
+    /// @param hasDefaults whether a field that is missing is read as its [Default]
+    private JsonForms(@Nullable Use use, boolean sortsAll, boolean hasDefaults) {
+        this.hasDefaults = hasDefaults;
         this.spelling = use == null || use == Use.KEY ? Spelling.OF_KEYS : Spelling.OF_VALUES;
         this.sortsAll = sortsAll;
     }
@@ -50,9 +59,30 @@ final class JsonForms {
         return Form.around("json", formOf(mapper.constructType(type), null, true));
     }
 
+    /// The flaws of what has been described. A sink writes the subclasses of a sealed class too, though no form has
+    /// them.
+    List<Form.Flaw> flawsIn(@Nullable Use use) {
+        List<Form.Flaw> all = new ArrayList<>(flaws.in(use));
+        if (use == Use.SINK && flaws.openClasses().stream().anyMatch(Class::isSealed)) {
+            JsonForms cases = new JsonForms(use, false);
+            cases.inspectCases(flaws.openClasses(), new HashSet<>());
+            cases.flaws.in(use).forEach(flaw -> all.add(new Form.Flaw(flaw.text(), true)));
+        }
+        return all;
+    }
+
+    private void inspectCases(List<Class<?>> parents, Set<Class<?>> inspected) {
+        for (Class<?> each : parents.stream().flatMap(JsonForms::permitted).toList()) {
+            if (inspected.add(each)) {
+                of(each);
+                inspectCases(flaws.openClasses(), inspected);
+            }
+        }
+    }
+
     /// See [dev.tidewater.api.graph.StoredJson].
-    static Form ofFirstRelease(Class<?> type, @Nullable Use use) {
-        JsonForms forms = new JsonForms(use, true);
+    static Form ofFirstRelease(Class<?> type, @Nullable Use use, boolean hasDefaults) {
+        JsonForms forms = new JsonForms(use, true, hasDefaults);
         Form form = forms.of(type);
         return forms.flaws.isReadable() ? form : Form.around("unreadable", form);
     }
@@ -139,7 +169,7 @@ final class JsonForms {
                 : Form.around(kind, formOf(type.getContentType(), member, inspect));
     }
 
-    private static @Nullable JsonTypeInfo typeInfoOf(BeanDescription type, @Nullable AnnotatedMember member) {
+    static @Nullable JsonTypeInfo typeInfoOf(BeanDescription type, @Nullable AnnotatedMember member) {
         JsonTypeInfo own = member == null ? null : member.getAnnotation(JsonTypeInfo.class);
         JsonTypeInfo info = own == null ? type.getClassInfo().getAnnotation(JsonTypeInfo.class) : own;
         return info == null || info.use() == JsonTypeInfo.Id.NONE ? null : info;
@@ -212,8 +242,10 @@ final class JsonForms {
             Form form = formOf(property.getPrimaryType(), member, inspect && !hasOwnCode(member));
             boolean isUnwritten = spelling == Spelling.OF_KEYS && !property.couldSerialize();
             boolean mayLack = !property.isRequired()
-                    && Instances.mayLack(
-                            written.getBeanClass(), property.getInternalName(), property.getRawPrimaryType());
+                    && (declaresDefault(written, property)
+                            ? hasDefaults
+                            : Instances.mayLack(
+                                    written.getBeanClass(), property.getInternalName(), property.getRawPrimaryType()));
             parts.put(
                     name,
                     new Form.Part(
@@ -226,6 +258,12 @@ final class JsonForms {
             parts.put("*", new Form.Part("*", formOf(others.getType(), others, inspect), Form.Addition.IN_STATE));
         }
         return new Form("object", parts, null, List.of());
+    }
+
+    private static boolean declaresDefault(BeanDescription type, BeanPropertyDefinition property) {
+        return StreamSupport.stream(type.getClassInfo().fields().spliterator(), false)
+                .anyMatch(field ->
+                        field.getName().equals(property.getInternalName()) && field.hasAnnotation(Default.class));
     }
 
     private static boolean hasOwnCode(Annotated annotated) {

@@ -11,23 +11,34 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.cfg.CoercionAction;
 import com.fasterxml.jackson.databind.cfg.CoercionInputShape;
+import com.fasterxml.jackson.databind.cfg.ContextAttributes;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.util.StdDateFormat;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import dev.tidewater.api.Nesting;
+import dev.tidewater.api.Use;
 import dev.tidewater.api.graph.Rules;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /// Jackson's settings under each of the [Rules].
 final class Mappers {
     /// Reads what Tidewater 0.1.0 stored, and is used for nothing else.
     static final ObjectMapper FIRST = common(new JsonMapper(factory().build())).build();
+
+    /// The same from the sixth rules on.
+    static final ObjectMapper FIRST_WITH_DEFAULTS = common(
+                    new JsonMapper(factory().build()))
+            .addModule(AbsentFields.module(true))
+            .build();
 
     /// That of the rules before the fourth. Jobs replay their input with this, so what it does must never change.
     static final ObjectMapper SECOND = strict(JsonMapper::new)
@@ -36,17 +47,45 @@ final class Mappers {
             .addModule(PatternedDates.module(Rules.FOURTH - 1))
             .build();
 
-    static final ObjectMapper FOURTH = exact(Rules.FOURTH, JsonMapper::new).build();
+    static final ObjectMapper FOURTH =
+            exact(Rules.FOURTH, strict(JsonMapper::new)).build();
 
-    static final ObjectMapper FIFTH = exact(Rules.FIFTH, DocumentMapper::new)
+    static final ObjectMapper FIFTH = exact(Rules.FIFTH, strict(DocumentMapper::new))
             .addModule(WholeNumbers.module())
+            .build();
+
+    /// Gives each key the bytes that the fifth rules did, since its state is stored under them.
+    private static final ObjectMapper SIXTH_FOR_KEYS =
+            sixth(strict(DocumentMapper::new)).build();
+
+    static final ObjectMapper SIXTH = sixth(
+                    strict(DocumentMapper::new).addModule(new RevealedFields()).addModule(ExactDates.module()))
+            .defaultDateFormat(new StdDateFormat().withLenient(false))
+            .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS)
+            .enable(DeserializationFeature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE)
             .build();
 
     private Mappers() {}
 
-    private static JsonMapper.Builder exact(int rules, Function<JsonFactory, JsonMapper> kind) {
-        return strict(kind)
-                .addModule(new Times(rules))
+    static ObjectMapper of(int rules, @Nullable Use use) {
+        if (rules >= Rules.SIXTH) {
+            return use == Use.KEY ? SIXTH_FOR_KEYS : SIXTH;
+        }
+        return rules == Rules.FIFTH ? FIFTH : rules == Rules.FOURTH ? FOURTH : SECOND;
+    }
+
+    /// The order of modules matters; see [Wrapping].
+    private static JsonMapper.Builder sixth(JsonMapper.Builder strict) {
+        strict.addModule(AgreeingAliases.module())
+                .addModule(WholeNumbers.inWrappers())
+                .addModule(OptionalNumbers.module())
+                .addModule(AbsentFields.module(false))
+                .defaultAttributes(ContextAttributes.getEmpty().withSharedAttribute(WholeMaps.BY_NAMES, true));
+        return exact(Rules.SIXTH, strict).addModule(WholeNumbers.module());
+    }
+
+    private static JsonMapper.Builder exact(int rules, JsonMapper.Builder strict) {
+        return strict.addModule(new Times(rules))
                 .addModule(new ExactInput(true))
                 .addModule(PatternedDates.module(rules))
                 .addModule(WholeMaps.module())

@@ -19,6 +19,7 @@ import com.fasterxml.jackson.databind.util.TokenBuffer;
 import dev.tidewater.api.fields.Instances;
 import java.io.IOException;
 import java.lang.reflect.Executable;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -44,8 +45,11 @@ final class PresentPrimitives extends DelegatingDeserializer {
             return standard;
         }
         AnnotatedWithParams creator = bean.getValueInstantiator().getWithArgsCreator();
+        List<SettableBeanProperty> declared = new ArrayList<>();
+        bean.properties().forEachRemaining(declared::add);
+        declared.removeIf(property -> RevealedFields.isRevealed(property, bean.handledType()));
         PrimitiveFields fields = new PrimitiveFields(
-                bean.handledType(), bean::properties, creator == null ? null : (Executable) creator.getMember());
+                bean.handledType(), declared, creator == null ? null : (Executable) creator.getMember());
         List<String> order = type.findProperties().stream()
                 .map(BeanPropertyDefinition::getName)
                 .toList();

@@ -9,7 +9,9 @@ import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.Module;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
+import com.fasterxml.jackson.databind.deser.ValueInstantiator;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.type.ArrayType;
@@ -35,8 +37,28 @@ final class WholeNumbers extends DelegatingDeserializer {
             Long.class,
             BigInteger.class);
 
+    /// Jackson picks a wrapper's creator by the kind of number that it is given.
+    private final boolean isWrapper;
+
     private WholeNumbers(JsonDeserializer<?> standard) {
         super(standard);
+        isWrapper = Wrapping.beanIn(standard) != null;
+    }
+
+    /// For a class that is made from one integer, such as `record Cents(@JsonValue long value)`.
+    static Module inWrappers() {
+        return Wrapping.ofReaders("whole numbers in wrappers", (standard, _) -> {
+            BeanDeserializerBase bean = Wrapping.beanIn(standard);
+            return bean != null && takesOnlyIntegers(bean.getValueInstantiator())
+                    ? new WholeNumbers(standard)
+                    : standard;
+        });
+    }
+
+    private static boolean takesOnlyIntegers(ValueInstantiator maker) {
+        return (maker.canCreateFromInt() || maker.canCreateFromLong() || maker.canCreateFromBigInteger())
+                && !maker.canCreateFromDouble()
+                && !maker.canCreateFromBigDecimal();
     }
 
     static Module module() {
@@ -84,7 +106,14 @@ final class WholeNumbers extends DelegatingDeserializer {
             return _delegatee.deserialize(json, context);
         }
         try (TokenBuffer integer = context.bufferForInputBuffering(json)) {
-            integer.writeNumber(json.getDecimalValue().toBigInteger());
+            BigInteger number = json.getDecimalValue().toBigInteger();
+            if (!isWrapper || number.bitLength() >= Long.SIZE) {
+                integer.writeNumber(number);
+            } else if (number.bitLength() >= Integer.SIZE) {
+                integer.writeNumber(number.longValue());
+            } else {
+                integer.writeNumber(number.intValue());
+            }
             return super.deserialize(integer.asParserOnFirstToken(), context);
         }
     }

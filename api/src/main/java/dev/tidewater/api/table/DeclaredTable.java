@@ -2,8 +2,8 @@ package dev.tidewater.api.table;
 
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.SharedTable;
-import dev.tidewater.api.Use;
 import dev.tidewater.api.graph.Rules;
+import dev.tidewater.api.graph.TopicInput;
 import dev.tidewater.api.guard.Failure;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -31,8 +31,8 @@ public final class DeclaredTable<K, V> extends ComputedView<Map<K, V>> implement
                     "the delay of shared table '%s' is %s, but must be from 2 s to 1 h".formatted(topic, delay));
         }
         this.topic = topic;
-        this.keyCodec = keyCodec.forUse(Use.SOURCE);
-        this.valueCodec = valueCodec.forUse(Use.SOURCE);
+        this.keyCodec = TopicInput.codecOf(keyCodec);
+        this.valueCodec = TopicInput.codecOf(valueCodec);
         this.delayMs = delay.toMillis();
     }
 
