@@ -2,14 +2,17 @@ package dev.tidewater.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tidewater.core.savepoint.Allowances;
 import dev.tidewater.node.job.Consent;
 import dev.tidewater.node.job.RestoreRequest;
 import dev.tidewater.tools.Shard;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -44,6 +47,24 @@ final class RestoreOptions {
             description = "With --from, on another Kafka: states that the savepoint covers no record of this topic.")
     final List<String> newInput = new ArrayList<>();
 
+    @Option(
+            names = "--early-input",
+            paramLabel = "TOPIC=count|late",
+            split = ",",
+            description =
+                    "With --from: whether a bridged topic's records from before the savepoint's time count at that time, or are late.")
+    final Map<String, Allowances.Early> earlyInput = new TreeMap<>();
+
+    @Option(names = "--move-keys", description = "With --from: lets keys move to other partitions of the sinks.")
+    boolean movesKeys;
+
+    @Option(
+            names = "--lost-output",
+            paramLabel = "SINK",
+            split = ",",
+            description = "With --from: goes on in this sink although it has lost output.")
+    final List<String> lostOutput = new ArrayList<>();
+
     @Option(names = "--same-meaning", paramLabel = "NAME", split = ",", description = "With --from: as for `upgrade`.")
     final List<String> sameMeaning = new ArrayList<>();
 
@@ -67,7 +88,9 @@ final class RestoreOptions {
         if (url == null) {
             if (scratch != null
                     || !shard.equals(Shard.ALL)
-                    || !Stream.of(droppedState, droppedParams, newInput, sameMeaning, revived)
+                    || movesKeys
+                    || !earlyInput.isEmpty()
+                    || !Stream.of(droppedState, droppedParams, newInput, lostOutput, sameMeaning, revived)
                             .allMatch(List::isEmpty)) {
                 throw command.misuse("Those options are for a restore. Name its savepoint with --from.");
             }
@@ -81,6 +104,6 @@ final class RestoreOptions {
                 new Consent(sameMeaning, revived),
                 Set.copyOf(droppedState),
                 Set.copyOf(droppedParams),
-                Set.copyOf(newInput)));
+                new Allowances(Set.copyOf(newInput), Map.copyOf(earlyInput), movesKeys, Set.copyOf(lostOutput))));
     }
 }

@@ -10,6 +10,8 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.model.TopicNames;
+import dev.tidewater.core.savepoint.Handover;
+import dev.tidewater.core.savepoint.RestoreRefusedException;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.TopicIdentity;
@@ -25,7 +27,6 @@ import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -135,6 +136,8 @@ public final class JobRestore implements AutoCloseable {
             StoreClaim.claim(job.store(config), job.id());
             retireFormer(job, topics, progress);
             return Optional.of(job);
+        } catch (RestoreRefusedException e) {
+            throw new UserError(String.valueOf(e.getMessage()), e);
         } catch (IOException e) {
             throw failed(e);
         }
@@ -161,10 +164,10 @@ public final class JobRestore implements AutoCloseable {
         }
         Graph graph = former == null ? code.graphOfNewJob(params) : code.graph(params);
         TableTopics.prepare(graph, topics, config);
-        Handover handover = new Handover(topics, config.kafka(), savepoint, former, replaced);
+        Handover handover = KafkaFacts.handover(topics, config.kafka(), savepoint, former, request.allowed());
         List<String> reloaded = former == null ? List.of() : former.tablesToReload(graph, request.droppedState());
-        JobSpec sized = JobCreation.spec(config, handover.bridgeStarts(graph, reloaded));
-        Layout plain = new Layout(graph, sized);
+        JobSpec sized =
+                JobCreation.spec(config, handover.bridgeStarts(JobCreation.bridgedStarts(graph, topics), reloaded));
         int incarnation = replaced == null
                 ? 1
                 : TopicNames.freeIncarnation(
@@ -181,13 +184,17 @@ public final class JobRestore implements AutoCloseable {
                 reloaded,
                 former == null ? List.of() : former.livesAt(saved.timeMs()),
                 former == null ? List.of() : former.timedAt(saved.timeMs(), request.droppedState()),
-                Restoration.Inheritance.NONE
-                        .with(handover.firstSizesFor(plain), null)
-                        .withAnnexes(handover.annexesFor(plain, incarnation)));
-        Layout layout = new Layout(graph, sized.restoredBy(start));
+                Restoration.Inheritance.NONE);
+        Layout layout = handover.layoutOf(graph, sized, start);
         BinRunner.check(layout);
         BridgeChoices.demand(graph, topics);
-        handover.check(layout, request);
+        Runnable check = () -> {
+            if (replaced != null) {
+                new ReplacedJob(replaced, topics, config.kafka()).demandStoppedAt(saved, former);
+            }
+            handover.check(layout, replaced != null);
+        };
+        check.run();
         List<String> othersTopics = Stream.concat(
                         TopicClaims.checkFree(topics, layout, handover.takenBy(layout)).stream(),
                         handover.othersTopics(layout))
@@ -201,14 +208,14 @@ public final class JobRestore implements AutoCloseable {
             return null;
         }
         Fencing fencing = JobCreation.testFence(config, graph.name(), progress);
-        handover.check(layout, request); // Dividing may have taken hours.
+        check.run(); // Dividing may have taken hours.
         new TopicSetup(topics).grow(handover.takenBy(layout));
         Map<String, TopicIdentity> created = JobCreation.createTopics(config, layout, topics, progress);
-        new SharedTables(topics, layout).restore(savepoint);
+        new SharedTables(topics, layout).restore(savepoint, progress);
         JobSpec spec = layout.spec()
                 .withOthersTopics(othersTopics)
-                .loading(loadedEnds(graph, topics, reloaded))
-                .restoredBy(start.with(state.get(), handover.inheritanceOf(layout)));
+                .loading(loadedEnds(layout, topics, handover))
+                .restoredBy(handover.completed(layout, state.get()));
         JobRecord draft = new JobRecord(
                 JobRecord.VERSION,
                 UUID.randomUUID().toString(),
@@ -225,26 +232,19 @@ public final class JobRestore implements AutoCloseable {
                 null,
                 null,
                 null);
-        tellWhatIsLeft(handover.otherInputs(layout), progress);
+        handover.whatIsLeft(layout).forEach(progress);
+        if (JobVersion.newestOf(saved.upgrades()).number() > saved.version()) {
+            progress.accept("An upgrade had yet to begin at the savepoint's time. Give it again if you still want it.");
+        }
         return replaced == null
                 ? draft.propose(topics)
                 : replaced.amend(topics, newest -> newest.id().equals(replaced.id()) ? draft : newest);
     }
 
     /// A keyed table that the former job read is in the state already, unless it is reloaded.
-    private Map<String, List<Long>> loadedEnds(Graph graph, Topics topics, List<String> reloaded) {
-        Map<String, List<Long>> ends = JobCreation.loadedEnds(graph, topics);
-        if (former != null) {
-            JobRecord job = former.job();
-            job.topics().forEach((topic, identity) -> {
-                if (ends.containsKey(topic)
-                        && !reloaded.contains(topic)
-                        && job.spec().startOffsets().containsKey(topic)
-                        && identity.id().equals(topics.identify(topic).id())) {
-                    ends.remove(topic);
-                }
-            });
-        }
+    private static Map<String, List<Long>> loadedEnds(Layout layout, Topics topics, Handover handover) {
+        Map<String, List<Long>> ends = JobCreation.loadedEnds(layout.graph(), topics);
+        handover.continuedBy(layout).forEach(input -> ends.remove(input.name()));
         return ends;
     }
 
@@ -267,6 +267,7 @@ public final class JobRestore implements AutoCloseable {
                 version,
                 new TreeSet<>(request.droppedState()),
                 part.count(),
+                layout.spec().beginning().moved(),
                 layout.stages().stream()
                         .map(stage -> List.of(stage.lanes(), stage.binsPerLane()))
                         .toList())));
@@ -281,16 +282,6 @@ public final class JobRestore implements AutoCloseable {
                 parts.note(part.index(), division.write(savepoint, part));
             }
             return part.index() == 0 ? Optional.of(division.join(parts.await(progress))) : Optional.empty();
-        }
-    }
-
-    private void tellWhatIsLeft(List<String> otherInputs, Consumer<String> progress) {
-        SavedJob saved = savepoint.job();
-        otherInputs.forEach(topic -> progress.accept(
-                "%s is another topic than the saved job read. What that one got from %s on counts only if it is sent here."
-                        .formatted(topic, Instant.ofEpochMilli(saved.timeMs()))));
-        if (JobVersion.newestOf(saved.upgrades()).number() > saved.version()) {
-            progress.accept("An upgrade had yet to begin at the savepoint's time. Give it again if you still want it.");
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tidewater.node.job;
 
+import dev.tidewater.core.savepoint.Allowances;
 import dev.tidewater.state.restore.Division;
 import java.nio.file.Path;
 import java.util.Set;
@@ -9,7 +10,6 @@ import java.util.Set;
 /// @param shard which of the `shards` parts this machine restores, from 0
 /// @param scratch a folder in which the state is sorted
 /// @param droppedState the operators, and as `OPERATOR/STATE` the states, to leave out
-/// @param newInput the input topics of which the operator says that the savepoint covers no record
 
 public record RestoreRequest(
         String url,
@@ -19,7 +19,7 @@ public record RestoreRequest(
         Consent consent,
         Set<String> droppedState,
         Set<String> droppedParams,
-        Set<String> newInput) {
+        Allowances allowed) {
 
     Division.Part part() {
         return new Division.Part(shard, shards);

@@ -4,6 +4,7 @@ import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.table.TableFold;
+import dev.tidewater.core.table.TableProgress;
 import dev.tidewater.core.table.TableState;
 import dev.tidewater.core.table.TableUpdate;
 import dev.tidewater.kafka.BlockingLog;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /// The work on a job's shared tables that is done outside the sequencer and the writers. Every call blocks.
@@ -64,7 +66,7 @@ public final class SharedTables {
 
     /// Begins a restored job's table log with those of a savepoint's tables that the job still has. If an attempt has
     /// been cut short, the next one may call it again.
-    void restore(Savepoint savepoint) throws IOException {
+    void restore(Savepoint savepoint, Consumer<String> progress) throws IOException {
         SavepointManifest.Tables saved = savepoint.manifest().tables();
         if (layout.tableLogs().isEmpty()) {
             return;
@@ -83,10 +85,23 @@ public final class SharedTables {
         }
         TableState state = TableUpdate.decode(Slice.of(savepoint.code(saved.file())))
                 .applyTo(TableState.NONE)
-                .keeping(topic -> layout.graph().tableTopics().contains(topic)
-                        && topics.identify(topic).id().equals(saved.topicIds().get(topic)));
+                .keeping(layout.graph().tableTopics()::contains);
+        Map<String, List<Long>> moved = new TreeMap<>();
+        state.progress().forEach((topic, read) -> {
+            if (!topics.identify(topic).id().equals(saved.topicIds().get(topic))) {
+                moved.put(topic, topics.startOffsets(topic));
+                progress.accept(
+                        ("%s is another topic than the saved job read. The table keeps its saved rows, and this topic's records change them."
+                                        + " What the other one has from the offsets %s on counts only if it is sent here.")
+                                .formatted(
+                                        topic,
+                                        read.places().stream()
+                                                .map(TableProgress.Place::offset)
+                                                .toList()));
+            }
+        });
         try (BlockingLog log = new BlockingLog(topics)) {
-            TableUpdate.whole(TableUpdate.Made.TIMELESS, 0, state)
+            TableUpdate.whole(TableUpdate.Made.TIMELESS, 0, state.movedTo(moved))
                     .recordsAt(log.end(layout.tableLog()))
                     .forEach(record -> log.append(layout.tableLog(), record));
         }

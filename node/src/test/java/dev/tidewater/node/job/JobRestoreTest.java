@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.api.table.Rows;
+import dev.tidewater.api.table.TableDraft;
 import dev.tidewater.broker.LocalBrokers;
 import dev.tidewater.core.coordinator.view.StatusView.UpgradesView;
 import dev.tidewater.core.log.Landmark;
@@ -15,11 +17,16 @@ import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Topic;
+import dev.tidewater.core.savepoint.Allowances;
 import dev.tidewater.core.savepoint.Item;
 import dev.tidewater.core.savepoint.LanePlace;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.core.savepoint.SavedStage;
 import dev.tidewater.core.savepoint.Share;
+import dev.tidewater.core.table.TableFold;
+import dev.tidewater.core.table.TableProgress;
+import dev.tidewater.core.table.TableState;
+import dev.tidewater.core.table.TableUpdate;
 import dev.tidewater.kafka.BlockingLog;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.TopicSetup;
@@ -92,6 +99,12 @@ class JobRestoreTest {
                         for (String join : params.text("joins", "").split(",")) {
                             flow.join(join, asks.byKey(text), rows, String::concat).sink("NAME-" + join, text);
                         }
+                    }
+                    if (!params.text("shared", "").isEmpty()) {
+                        var text = Codecs.strings();
+                        flow.source("NAME-pays", text, text)
+                                .join("rated", flow.sharedTable("NAME-rates", text, text), (key, _) -> key, String::concat)
+                                .sink("NAME-paid", text);
                     }
                     if (!params.text("compacted", "").isEmpty()) {
                         var text = Codecs.strings();
@@ -309,6 +322,46 @@ class JobRestoreTest {
     }
 
     @Test
+    void tablesKeepTheirRowsInOtherTopics() throws IOException {
+        Config config = config("moved", "List").with(Map.of("param.joins", "old", "param.shared", "yes"));
+        List<Topic> tables =
+                List.of(new Topic("moved-rows", 1, Topic.Use.SOURCE), new Topic("moved-rates", 1, Topic.Use.SOURCE));
+        new TopicSetup(kafka).create(tables, JobCreation.durability(config));
+        JobRecord old = JobCreation.ensure(config, _ -> {});
+        TableDraft rates = new TableDraft(Rows.NONE);
+        assertThat(rates.put("usd".getBytes(UTF_8), "0.90".getBytes(UTF_8))).isNull();
+        TableState state = new TableState(TIME_MS, Map.of("moved-rates", rates.rows()), Map.of())
+                .movedTo(Map.of("moved-rates", List.of(7L)));
+        try (BlockingLog log = new BlockingLog(kafka)) {
+            TableUpdate.whole(TableUpdate.Made.TIMELESS, 0, state)
+                    .recordsAt(0)
+                    .forEach(record -> log.append(new Partition("moved.tables", 0), record));
+        }
+        String last = save(config, old, "moved-last", 0L, 0);
+        new TopicSetup(kafka).delete(List.of("moved-rows", "moved-rates"));
+        new TopicSetup(kafka).create(tables, JobCreation.durability(config));
+
+        JobSpec heir = restore(
+                        last, config, Map.of("store", dir.resolve("moved-next").toString()))
+                .spec();
+
+        TableFold fold = new TableFold(List.of());
+        try (BlockingLog log = new BlockingLog(kafka)) {
+            log.readWhile(
+                    new Partition("moved.tables.2", 0), 0, record -> !fold.accept(record.offset(), record.value()));
+        }
+        assertThat(fold.state().rows())
+                .hasEntrySatisfying(
+                        "moved-rates",
+                        rows -> assertThat(rows.bytes()).isEqualTo(rates.rows().bytes()));
+        assertThat(requireNonNull(fold.state().progress().get("moved-rates")).places())
+                .map(TableProgress.Place::offset)
+                .containsExactly(0L);
+        assertThat(heir.loadedBefore()).isEmpty();
+        assertThat(heir.beginning().movedTables()).containsExactly("moved-rates");
+    }
+
+    @Test
     void offsetsThatKafkaHasGivenToOtherRecordsAreRefused() throws IOException {
         Config config = config("regrown", "List");
         JobRecord old = JobCreation.ensure(config, _ -> {});
@@ -415,8 +468,10 @@ class JobRestoreTest {
 
     private static void seal(Config config, JobRecord job, SavepointWriter writer, SavedJob saved) throws IOException {
         JobCode code = JobCode.load(config);
-        writer.seal(new VersionStore(job, code, code.graph(job.params()), job.store(), dir)
-                .copyTo(writer, saved)
+        SavepointManifest manifest =
+                new VersionStore(job, code, code.graph(job.params()), job.store(), dir).copyTo(writer, saved);
+        writer.seal(new SharedTables(kafka, new Layout(code.graph(job.params()), job.spec()))
+                .addTo(writer, manifest, List.of())
                 .with(InputLandmarks.of(saved, kafka)));
     }
 
@@ -437,7 +492,7 @@ class JobRestoreTest {
     private static JobRecord restore(String url, Config config, Map<String, String> settings, String... dropped) {
 
         try (JobRestore restore = JobRestore.open(
-                new RestoreRequest(url, 0, 1, dir, Consent.NONE, Set.of(dropped), Set.of(), Set.of()))) {
+                new RestoreRequest(url, 0, 1, dir, Consent.NONE, Set.of(dropped), Set.of(), Allowances.NONE))) {
             return restore.ensure(config.with(settings), _ -> {}).orElseThrow();
         }
     }
