@@ -8,7 +8,10 @@ import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.log.TrimmedException;
+import dev.tidewater.core.table.TableLoad;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -94,6 +97,45 @@ public final class BlockingLog implements AutoCloseable {
                 }
                 reader.advance();
             }
+        }
+    }
+
+    /// The offset of the first committed record from `start` on that is still there and passes a test, or else the end.
+    long find(Partition partition, long start, Predicate<LogRecord> test) {
+        long end = end(partition);
+        for (long from = start; from < end; ) {
+            try (LogReader reader = log.read(partition, from, Log.Isolation.COMMITTED)) {
+                while (true) {
+                    log.await(
+                            "records of " + partition + ", which may have an open transaction,",
+                            TIMEOUT,
+                            () -> reader.peek() != null || reader.position() >= end);
+                    LogRecord record = reader.peek();
+                    if (record == null || record.offset() >= end) {
+                        return end;
+                    }
+                    if (test.test(record)) {
+                        return record.offset();
+                    }
+                    reader.advance();
+                }
+            } catch (TrimmedException e) {
+                from = e.start();
+            }
+        }
+        return end;
+    }
+
+    /// Loads a topic up to these offsets as a shared table, and says how that has ended.
+    public TableLoad.Outcome tryAsTable(String topic, List<Long> ends) {
+        try (TableLoad load = new TableLoad(log, topic, ends, System.currentTimeMillis())) {
+            while (load.outcome() == TableLoad.Outcome.PENDING) {
+                log.await(
+                        "records of " + topic,
+                        TIMEOUT,
+                        () -> load.advance(System.currentTimeMillis()) || load.outcome() != TableLoad.Outcome.PENDING);
+            }
+            return load.outcome();
         }
     }
 

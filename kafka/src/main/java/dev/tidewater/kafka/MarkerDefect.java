@@ -22,7 +22,7 @@ final class MarkerDefect {
 
     static final String REFUSAL = "its next records are in a transaction, which Kafka 4.3 and later can give the wrong"
             + " outcome (KAFKA-20734). If your brokers have the fix, set kafka." + KafkaConfig.BROKER_KEEPS_MARKERS
-            + " = true and restart the workers";
+            + " = true and restart the workers and the coordinators";
 
     /// The first level of `metadata.version` that only Kafka 4.3 and later support. None of those is known to be sound.
     private static final int KAFKA_4_3 = 30;

@@ -71,4 +71,9 @@ class MarkerDefectTest {
                 .add(new SupportedFeatureKey().setName("metadata.version").setMaxVersion(level));
         assertThat(MarkerDefect.isFaultyVersion(answer)).isEqualTo(isFaulty);
     }
+
+    @Test
+    void theAdviceNamesEveryKindOfNodeThatReads() {
+        assertThat(MarkerDefect.REFUSAL).contains("workers", "coordinators");
+    }
 }

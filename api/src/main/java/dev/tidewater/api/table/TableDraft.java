@@ -15,9 +15,16 @@ public final class TableDraft {
 
     private final Rows base;
     private final SortedMap<byte[], Row> changes = new TreeMap<>(Arrays::compareUnsigned);
+    private final long mostBytes;
     private long bytes;
 
     public TableDraft(Rows base) {
+        this(base, SharedTable.MAX_BYTES);
+    }
+
+    /// With more room, for a caller that asks whether it [#fits] once it has put all changes.
+    public TableDraft(Rows base, long mostBytes) {
+        this.mostBytes = mostBytes;
         this.base = base;
         this.bytes = base.bytes();
     }
@@ -35,7 +42,7 @@ public final class TableDraft {
         Row original = index < 0 ? new Row(key, null) : base.all().get(index);
         long after =
                 bytes + change.bytes() - changes.getOrDefault(key, original).bytes();
-        if (after > SharedTable.MAX_BYTES) {
+        if (after > mostBytes) {
             return FULL;
         }
         bytes = after;
@@ -45,6 +52,10 @@ public final class TableDraft {
             changes.put(key, change);
         }
         return null;
+    }
+
+    public boolean fits() {
+        return bytes <= SharedTable.MAX_BYTES;
     }
 
     /// As [Rows#with] takes them.

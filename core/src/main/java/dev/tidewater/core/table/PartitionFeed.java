@@ -3,25 +3,25 @@ package dev.tidewater.core.table;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.tidewater.core.bridge.Skip;
-import dev.tidewater.core.bridge.SkippingReader;
+import dev.tidewater.core.bridge.OutsideReader;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.RewoundException;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// One partition of a table's topic: its next record, and what is known of the timestamps that are still to come.
 final class PartitionFeed implements AutoCloseable {
     /// A change that takes no longer than this to reach Kafka takes effect at the time that its timestamp gives.
-    private static final long LATENESS_MS = 1_000;
+    static final long LATENESS_MS = 1_000;
 
     private static final long UNKNOWN_MS = Long.MIN_VALUE / 2;
+    private static final int LOOK_AHEAD_RECORDS = 64;
 
     /// The records before some end were there by `firstMs`, and no others were at `lastMs`.
     private record Seen(long firstMs, long lastMs) {}
@@ -33,12 +33,16 @@ final class PartitionFeed implements AutoCloseable {
     private @Nullable CompletableFuture<Long> probe;
     private long probedMs;
     private long firstEnd = Long.MAX_VALUE;
+    private boolean hasFetched;
+    private boolean isRewound;
+    private long datedOffset = -1;
+    private long datedMs;
     private @Nullable String refusal;
 
-    PartitionFeed(Log log, Partition partition, TableProgress.Place place, Consumer<Skip> onSkip) {
+    PartitionFeed(Log log, Partition partition, TableProgress.Place place, OutsideReader.Guide guide) {
         this.log = log;
         this.partition = partition;
-        this.records = new SkippingReader(log, partition, place.offset(), place.landmark(), onSkip);
+        this.records = new OutsideReader(log, partition, place.offset(), place.landmark(), guide);
     }
 
     /// Asks where the partition ends, unless it waits for an answer.
@@ -72,31 +76,67 @@ final class PartitionFeed implements AutoCloseable {
     /// The next record, once it has been fetched and an answer has covered it.
     @Nullable
     LogRecord peek() {
-        LogRecord record = records.peek();
+        LogRecord record = fetched();
         return record == null || ends.higherKey(record.offset()) == null ? null : record;
+    }
+
+    private @Nullable LogRecord fetched() {
+        try {
+            LogRecord record = records.peek();
+            hasFetched |= record != null || records.atEnd();
+            return record;
+        } catch (RewoundException _) {
+            isRewound = true;
+            return null;
+        }
+    }
+
+    /// Whether the partition has lost records that had been read. It then shows no more.
+    boolean isRewound() {
+        return isRewound;
     }
 
     void advance() {
         records.advance();
     }
 
-    /// The timestamp of the next record, or the least one that it can have without being late. A timestamp that is
-    /// missing or in the future gives way to the time at which the record was first seen.
+    /// The timestamp of the next record, or the least one that it can have without being late.
     long nextStampMs() {
         LogRecord record = peek();
         if (record != null) {
-            long seenMs = requireNonNull(ends.higherEntry(record.offset())).getValue().firstMs;
-            return record.timestampMs() < 0 || record.timestampMs() > seenMs + Log.SKEW_MS
-                    ? seenMs
-                    : record.timestampMs();
+            if (record.offset() != datedOffset) {
+                date(record);
+            }
+            return datedMs;
         }
         Map.Entry<Long, Seen> passed = ends.floorEntry(records.position());
-        return passed == null ? UNKNOWN_MS : passed.getValue().lastMs - LATENESS_MS;
+        return passed == null || !hasFetched || isRewound ? UNKNOWN_MS : passed.getValue().lastMs - LATENESS_MS;
+    }
+
+    /// A timestamp that is missing or in the future gives way to the earliest time at which the record is known to
+    /// have been there. After an outage, only the records behind it show that.
+    private void date(LogRecord record) {
+        long seenMs = requireNonNull(ends.higherEntry(record.offset())).getValue().firstMs;
+        datedOffset = record.offset();
+        datedMs = record.timestampMs();
+        if (datedMs < 0 || datedMs > seenMs + Log.SKEW_MS) {
+            datedMs = seenMs;
+            records.preview(LOOK_AHEAD_RECORDS, later -> {
+                if (later.timestampMs() >= 0) {
+                    datedMs = Math.min(datedMs, later.timestampMs());
+                }
+            });
+        }
+    }
+
+    /// Has [#hasCaughtUp] go by this end, if it is the lower one.
+    void endAt(long offset) {
+        firstEnd = Math.min(firstEnd, offset);
     }
 
     /// Whether it has passed all that the partition held when it was first asked.
     boolean hasCaughtUp() {
-        var _ = records.peek(); // That passes any markers.
+        var _ = fetched(); // That passes any markers.
         return records.position() >= firstEnd;
     }
 

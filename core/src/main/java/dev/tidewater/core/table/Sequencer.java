@@ -7,7 +7,6 @@ import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogGapException;
-import dev.tidewater.core.log.RewoundException;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Clock;
@@ -16,6 +15,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +63,7 @@ public final class Sequencer {
             reader = null;
             closeFeeds();
             board.sequencersProblems = List.of();
+            board.lacks = Map.of();
         }
         if (mandate == null || failure() != null) {
             return false;
@@ -84,24 +85,29 @@ public final class Sequencer {
     private boolean advance(TableLogReader tableLog, long presentMs) {
         boolean worked = tableLog.advance(_ -> true);
         Appender appender = log.appender(layout.tableLog());
-        try {
-            if (tableLog.atEnd()
-                    && tableLog.position() >= expectedEnd
-                    && appender.acknowledged() == appender.appended()) {
-                worked |= extend(tableLog, presentMs);
-            }
-            if (clock.nowMs() >= nextProbeMs) {
-                nextProbeMs = clock.nowMs() + PROBE_MS;
-                feeds.forEach(feed -> feed.probe(presentMs));
-                board.sequencersProblems = problems(tableLog.fold().state(), presentMs);
-            }
-            return worked;
-        } catch (RewoundException e) {
-            feeds.stream()
-                    .filter(feed -> feed.topic().equals(e.lost().partition().topic()))
-                    .forEach(feed -> feed.loadAnew(presentMs));
-            return true;
+        if (tableLog.atEnd() && tableLog.position() >= expectedEnd && appender.acknowledged() == appender.appended()) {
+            worked |= extend(tableLog, presentMs);
         }
+        if (clock.nowMs() >= nextProbeMs) {
+            nextProbeMs = clock.nowMs() + PROBE_MS;
+            feeds.forEach(feed -> feed.probe(presentMs));
+            exchangeWithOperator();
+            board.sequencersProblems = problems(tableLog.fold().state(), presentMs);
+        }
+        return worked;
+    }
+
+    /// A consent counts only for the very lack that it names.
+    private void exchangeWithOperator() {
+        Map<String, String> lacks = new TreeMap<>();
+        for (TableFeed feed : feeds) {
+            String accepted = board.consents.remove(feed.topic());
+            if (accepted != null && feed.lack().equals(Optional.of(accepted))) {
+                feed.onConsent();
+            }
+            feed.lack().ifPresent(text -> lacks.put(feed.topic(), text));
+        }
+        board.lacks = lacks;
     }
 
     private boolean extend(TableLogReader tableLog, long presentMs) {
@@ -109,7 +115,7 @@ public final class Sequencer {
         if (feeds.isEmpty() || !state.equals(basis)) {
             closeFeeds();
             basis = state;
-            layout.graph().tables().forEach(table -> feeds.add(new TableFeed(log, table, state)));
+            layout.graph().tables().forEach(table -> feeds.add(new TableFeed(log, table, state, true)));
         }
         boolean worked = false;
         for (TableFeed feed : feeds) {
@@ -165,7 +171,11 @@ public final class Sequencer {
 
     private List<String> problems(TableState state, long presentMs) {
         List<String> problems = new ArrayList<>();
+        board.lacks.forEach((topic, lack) -> problems.add(
+                "inputs that read a shared table wait for '%s': %s. See that the topic holds every row, and then give `tidewater accept-gap %s`, which loads the table anew"
+                        .formatted(topic, lack, topic)));
         feeds.stream()
+                .filter(feed -> feed.lack().isEmpty())
                 .filter(feed -> Math.max(state.untilMs(), feed.completeBeforeMs()) < presentMs)
                 .forEach(feed -> problems.add(
                         "inputs that read a shared table wait for '%s': %s".formatted(feed.topic(), feed.obstacle())));

@@ -4,7 +4,9 @@ import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.model.Clock;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,11 +31,27 @@ public final class TableBoard {
     volatile @Nullable Mandate mandate;
     volatile List<String> sequencersProblems = List.of();
 
+    /// By topic, what each table lacks that waits for the operator.
+    volatile Map<String, String> lacks = Map.of();
+
+    /// Those of them that the operator has accepted. One that is lost with its leader is simply asked for again.
+    final Map<String, String> consents = new ConcurrentHashMap<>();
+
     /// With when they were last heard of. Only the coordinator uses it.
     private final Map<String, Long> flaws = new TreeMap<>();
 
     public void lead(AgreedClock clock, List<Long> setBacksMs) {
         mandate = new Mandate(clock, clock.wallMs() - clock.nowMs(), setBacksMs);
+    }
+
+    /// What a table lacks, if it waits for the operator.
+    public Optional<String> lackOf(String topic) {
+        return Optional.ofNullable(lacks.get(topic));
+    }
+
+    /// Has such a table loaded anew.
+    public void accept(String topic, String lack) {
+        consents.put(topic, lack);
     }
 
     public void standBy() {

@@ -1,129 +1,328 @@
 package dev.tidewater.core.table;
 
 import dev.tidewater.api.table.DeclaredTable;
+import dev.tidewater.api.table.Row;
 import dev.tidewater.api.table.Rows;
 import dev.tidewater.api.table.TableDraft;
-import dev.tidewater.core.bridge.Skip;
+import dev.tidewater.core.bridge.Gap;
+import dev.tidewater.core.bridge.OutsideReader;
+import dev.tidewater.core.bridge.PartitionCount;
+import dev.tidewater.core.log.Cleanup;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// Reads one table's topic, and gathers the changes that are due into a draft. It takes each partition in order, and
 /// among partitions the least timestamp first.
-final class TableFeed implements AutoCloseable {
-    private static final int SLICE_RECORDS = 1_024;
+///
+/// No time is complete for a table that is known to lack a change. It is made whole from its topic if that keeps every
+/// key, and otherwise waits for the operator's consent.
+final class TableFeed implements OutsideReader.Guide, AutoCloseable {
+    /// Why the draft is not whole.
+    ///
+    /// @param mayMendItself whether the topic's settings may yet allow a load without consent
+    private record Lack(String text, boolean mayMendItself) {}
 
     private final Log log;
     private final DeclaredTable<?, ?> table;
+    private final boolean isAllFromTopic;
     private final List<PartitionFeed> partitions = new ArrayList<>();
-    private final List<Skip> skips = new ArrayList<>();
+
+    /// Where the partitions are to be opened.
+    private List<TableProgress.Place> places = List.of();
+
+    private PartitionCount counted = new PartitionCount(0, 0);
+    private @Nullable String topicId;
     private TableDraft draft;
     private TableProgress.@Nullable Remark remark;
+    private @Nullable Lack lack;
+    private @Nullable TableLoad load;
+    private @Nullable TableSweep sweep;
+    private boolean isSweepDue;
+
+    /// Where the partitions ended for the last sweep, while some have yet to be read that far.
+    private List<TableProgress.Place> swept = List.of();
+
+    private long presentMs;
+
+    /// It has read all that the topic held at this time.
+    private long levelMs;
 
     /// Whether it takes all that the topic holds, whatever the timestamps.
     private boolean isLoading;
 
-    /// Whether the draft began with no rows, in place of the table's last ones.
+    /// Whether the operator has asked for this load, which then leaves out the records that no table can take.
+    private boolean hasConsent;
+
+    /// Whether the draft began with other rows than the table's last ones.
     private boolean isAnew;
 
-    TableFeed(Log log, DeclaredTable<?, ?> table, TableState state) {
+    /// @param isAllFromTopic false if the table may have rows that this topic never held
+    TableFeed(Log log, DeclaredTable<?, ?> table, TableState state, boolean isAllFromTopic) {
         this.log = log;
         this.table = table;
-        this.draft = new TableDraft(state.rows().getOrDefault(table.topic(), Rows.NONE));
+        this.isAllFromTopic = isAllFromTopic;
+        this.draft = draftOn(state.rows().getOrDefault(table.topic(), Rows.NONE));
         TableProgress progress = state.progress().get(table.topic());
         this.isLoading = progress == null;
-        this.isAnew = isLoading;
         if (progress != null) {
             remark = progress.remark();
-            progress.places().forEach(this::addPartition);
+            places = progress.places();
+            topicId = progress.topicId();
         }
+    }
+
+    private static TableDraft draftOn(Rows rows) {
+        return new TableDraft(rows, TableRecords.MOST_DRAFT_BYTES);
     }
 
     String topic() {
         return table.topic();
     }
 
-    private void addPartition(TableProgress.Place place) {
-        partitions.add(new PartitionFeed(log, new Partition(table.topic(), partitions.size()), place, skips::add));
+    void probe(long nowMs) {
+        log.recountPartitions();
+        partitions.forEach(partition -> partition.probe(nowMs));
+        scan().ifPresent(scan -> scan.probe(nowMs));
     }
 
-    void probe(long presentMs) {
-        while (partitions.size() < log.partitions(table.topic())) {
-            addPartition(TableProgress.Place.START);
+    private Optional<TopicScan> scan() {
+        return load != null
+                ? Optional.of(load.scan())
+                : Optional.ofNullable(sweep).map(running -> running.scan);
+    }
+
+    /// Takes some of the changes that are due by a time, and returns whether it got anywhere.
+    boolean advance(long dueMs, long nowMs) {
+        presentMs = nowMs;
+        levelMs = Math.max(levelMs, dueMs - table.effectiveMs(2 * PartitionFeed.LATENESS_MS));
+        counted = PartitionCount.of(log, topic(), presentMs);
+        if (counted.count() == 0) {
+            return false;
         }
-        partitions.forEach(partition -> partition.probe(presentMs));
+        // Progress with no id is from before ids were recorded, but no topic ever loses a partition.
+        if (topicId == null ? counted.count() < places.size() : !topicId.equals(log.topicId(topic()))) {
+            lack = new Lack("its topic was made again", true);
+        }
+        topicId = log.topicId(topic());
+        if (lack != null) {
+            return mend(lack);
+        }
+        if (isLoading) {
+            return load();
+        }
+        return isSweepDue ? sweep() : follow(dueMs);
     }
 
-    /// Takes some of the changes that are due by a time, and returns whether there were any.
-    boolean advance(long dueMs, long presentMs) {
+    private boolean mend(Lack found) {
+        close();
+        Cleanup cleanup = found.mayMendItself() ? log.cleanup(topic()) : null;
+        if (cleanup == null) {
+            return false;
+        }
+        if (holdsEveryRow(cleanup)) {
+            loadAnew(found, false);
+        } else {
+            lack = new Lack(found.text(), false);
+        }
+        return true;
+    }
+
+    private boolean holdsEveryRow(Cleanup cleanup) {
+        return isAllFromTopic && cleanup.keepsEveryKey();
+    }
+
+    /// Has a table that lacks changes become what its topic holds now.
+    void onConsent() {
+        if (lack != null) {
+            loadAnew(lack, true);
+        }
+    }
+
+    private void loadAnew(Lack found, boolean isAsked) {
+        close();
+        remark("it was loaded anew, since " + found.text());
+        lack = null;
+        isLoading = true;
+        hasConsent = isAsked;
+    }
+
+    private boolean load() {
+        if (load == null) {
+            load = new TableLoad(log, topic(), TopicScan.openEnds(counted.count()), presentMs);
+            load.tellRefusals(this::onRefusal);
+            levelMs = presentMs;
+        }
+        TableLoad running = load;
+        boolean worked = running.advance(presentMs);
+        switch (running.outcome()) {
+            case PENDING -> {
+                return worked;
+            }
+            case LOADED -> {
+                draft = draftOn(running.rows());
+                places = running.scan().places();
+                isLoading = false;
+                hasConsent = false;
+                isAnew = true;
+            }
+            case TOO_LARGE -> lack = new Lack(TableDraft.FULL, false);
+            case SPOILT -> {} // The next load begins at the topic's new start.
+        }
+        close();
+        return true;
+    }
+
+    private boolean follow(long dueMs) {
+        while (partitions.size() < counted.count()) {
+            int index = partitions.size();
+            TableProgress.Place place = index < places.size() ? places.get(index) : TableProgress.Place.START;
+            partitions.add(new PartitionFeed(log, new Partition(topic(), index), place, this));
+            partitions.getLast().probe(presentMs);
+        }
         partitions.forEach(partition -> partition.review(presentMs));
         int count = 0;
-        while (count < SLICE_RECORDS && takeNext(dueMs, presentMs)) {
+        while (count < TopicScan.SLICE_RECORDS && takeNext(dueMs)) {
             count++;
         }
-        for (Skip skip : isAnew ? List.<Skip>of() : skips) {
-            remark(
-                    "offsets %d to %d of partition %d were deleted before they could be read"
-                            .formatted(skip.from(), skip.to() - 1, skip.partition()),
-                    presentMs);
+        if (partitions.stream().anyMatch(PartitionFeed::isRewound)) {
+            lack = new Lack("its topic has lost records that had been read", true);
+        } else if (!draft.fits() && nextDueMs() > dueMs) {
+            lack = new Lack(TableDraft.FULL, false);
         }
-        skips.clear();
+        // Compaction may have gone on between the last sweep and the reading.
+        isSweepDue |= !swept.isEmpty() && hasReadAllSwept();
         return count > 0;
     }
 
-    private boolean takeNext(long dueMs, long presentMs) {
-        isLoading = isLoading && (partitions.isEmpty() || slowest().isPresent());
-        PartitionFeed next = slowest().orElse(null);
-        if (next == null || (!isLoading && table.effectiveMs(next.nextStampMs()) > dueMs)) {
+    private boolean hasReadAllSwept() {
+        return IntStream.range(0, swept.size())
+                .allMatch(index -> partitions.get(index).place().offset()
+                        >= swept.get(index).offset());
+    }
+
+    private boolean takeNext(long dueMs) {
+        PartitionFeed next = slowest();
+        long stampMs = next.nextStampMs();
+        if (table.effectiveMs(stampMs) > dueMs || stampMs > uncountedStampMs() || lack != null) {
             return false;
         }
         LogRecord record = next.peek();
         if (record == null) {
             return false;
         }
-        String refusal = TableRecords.put(draft, record);
+        TableRecords.Refusal refusal = TableRecords.put(draft, record, next.partition, partitions.size());
         if (refusal != null) {
-            remark(
-                    "offset %d of %s was refused, since %s".formatted(record.offset(), next.partition, refusal),
-                    presentMs);
+            onRefusal(refusal);
         }
         next.advance();
         return true;
     }
 
-    private Optional<PartitionFeed> slowest() {
-        return partitions.stream()
-                .filter(partition -> !isLoading || !partition.hasCaughtUp())
-                .min(Comparator.comparingLong(PartitionFeed::nextStampMs));
+    private void onRefusal(TableRecords.Refusal refusal) {
+        if (refusal.leavesTableIncomplete() && !hasConsent) {
+            lack = new Lack(refusal.text(), false);
+        } else {
+            remark(refusal.text());
+        }
     }
 
-    /// Its offsets mean nothing any more, so the table becomes what the topic holds now.
-    void loadAnew(long presentMs) {
-        close();
-        draft = new TableDraft(Rows.NONE);
-        isLoading = true;
-        isAnew = true;
-        remark("it was loaded anew, since its topic had lost records or been replaced", presentMs);
+    private PartitionFeed slowest() {
+        return Collections.min(partitions, Comparator.comparingLong(PartitionFeed::nextStampMs));
     }
 
-    private void remark(String text, long presentMs) {
+    private long nextDueMs() {
+        return table.effectiveMs(Math.min(slowest().nextStampMs(), uncountedStampMs()));
+    }
+
+    /// The least timestamp that a record in a partition which it does not know of can have without being late.
+    private long uncountedStampMs() {
+        return counted.count() < places.size() ? 0 : counted.atMs() - PartitionFeed.LATENESS_MS;
+    }
+
+    @Override
+    public long mindsTombstonesFrom() {
+        return 0;
+    }
+
+    @Override
+    public long unreadMs() {
+        return presentMs - levelMs;
+    }
+
+    @Override
+    public boolean passes(Gap gap) {
+        if (gap.kind() == Gap.Kind.COMPACTED) {
+            if (gap.partition() < swept.size()
+                    && gap.from() < swept.get(gap.partition()).offset()) {
+                return true;
+            }
+            Cleanup cleanup = log.cleanup(topic());
+            if (cleanup == null || holdsEveryRow(cleanup)) {
+                isSweepDue |= cleanup != null;
+                return false;
+            }
+        }
+        lack = new Lack(gap.text(topic()), true);
+        return false;
+    }
+
+    private boolean sweep() {
+        TableSweep running = sweep != null
+                ? sweep
+                : new TableSweep(log, topic(), draft.rows(), progress().places(), presentMs);
+        sweep = running;
+        boolean worked = running.advance(presentMs);
+        if (!running.scan.isDone() && !running.scan.isSpoilt()) {
+            return worked;
+        }
+        if (!running.scan.isSpoilt()) {
+            for (Row row : running.deleted()) {
+                var _ = draft.put(row.key(), null);
+            }
+            if (!running.deleted().isEmpty()) {
+                remark("%d rows were deleted at unknown times, since compaction had removed those records"
+                        .formatted(running.deleted().size()));
+            }
+            swept = !swept.isEmpty() && hasReadAllSwept() ? List.of() : running.scan.places();
+            isSweepDue = false;
+        }
+        running.scan.close();
+        sweep = null;
+        return true;
+    }
+
+    private void remark(String text) {
         long earlier = remark != null && remark.isShown(presentMs) ? remark.count() : 0;
         remark = new TableProgress.Remark(text, presentMs, earlier + 1);
     }
 
     /// The draft has every change that takes effect before this time.
     long completeBeforeMs() {
-        return isLoading ? 0 : table.effectiveMs(slowest().orElseThrow().nextStampMs());
+        long dueMs = partitions.isEmpty() ? 0 : nextDueMs(); // That may find a gap.
+        return lack != null || isSweepDue || !draft.fits() ? 0 : dueMs;
     }
 
-    /// What keeps that time from moving on.
+    /// What it lacks, while only the operator can make it go on.
+    Optional<String> lack() {
+        return Optional.ofNullable(lack).filter(found -> !found.mayMendItself()).map(Lack::text);
+    }
+
+    /// What else keeps its time from moving on.
     String obstacle() {
-        return slowest().map(PartitionFeed::obstacle).orElse("the topic cannot be found");
+        if (partitions.isEmpty() || isSweepDue) {
+            return scan().map(TopicScan::obstacle).orElse("the topic cannot be found");
+        }
+        return slowest().nextStampMs() > uncountedStampMs()
+                ? "Kafka has not lately listed all of its partitions"
+                : slowest().obstacle();
     }
 
     boolean isAnew() {
@@ -131,20 +330,26 @@ final class TableFeed implements AutoCloseable {
     }
 
     TableProgress progress() {
-        return new TableProgress(partitions.stream().map(PartitionFeed::place).toList(), remark);
+        return new TableProgress(partitions.stream().map(PartitionFeed::place).toList(), remark, topicId);
     }
 
     /// Hands over its draft, and begins the next.
     TableDraft takeDraft() {
         TableDraft taken = draft;
-        draft = new TableDraft(taken.rows());
+        draft = draftOn(taken.rows());
         isAnew = false;
         return taken;
     }
 
+    /// Closes all of its readers.
     @Override
     public void close() {
         partitions.forEach(PartitionFeed::close);
         partitions.clear();
+        scan().ifPresent(TopicScan::close);
+        load = null;
+        sweep = null;
+        isSweepDue = false;
+        swept = List.of();
     }
 }

@@ -9,7 +9,15 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param places one for each partition
 /// @param remark the last thing that its owner had to be told, if any
-public record TableProgress(List<Place> places, @Nullable Remark remark) {
+/// @param topicId that of the topic which the places are in, or null to take the one that has the name now
+public record TableProgress(
+        List<Place> places,
+        @Nullable Remark remark,
+        @Nullable String topicId) {
+    public TableProgress(List<Place> places, @Nullable Remark remark) {
+        this(places, remark, null);
+    }
+
     /// The first offset that has not taken effect, and a batch that the partition was seen to hold.
     public record Place(long offset, @Nullable Landmark landmark) {
         static final Place START = new Place(0, null);

@@ -14,9 +14,9 @@ import dev.tidewater.kafka.FenceSelfTest;
 import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.SourceLimits;
+import dev.tidewater.kafka.StartSearch;
 import dev.tidewater.kafka.TopicIdentity;
 import dev.tidewater.kafka.TopicSetup;
-import dev.tidewater.kafka.TopicTrimmer;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;
@@ -190,14 +190,19 @@ public final class JobCreation {
             return oldest;
         }
         if (start.equals(Bridging.END)) {
-            return topics.endOffsets(topic);
+            return StartSearch.stableEnds(topics, topic);
         }
         if (start.isAfter(Instant.now())) {
             throw new UserError(
                     "The bridge of %s is to start at %s, which has yet to come. Create the job then, or use flow.startAtEnd."
                             .formatted(topic, start));
         }
-        return new TopicTrimmer(topics).firstFrom(topic, start.toEpochMilli());
+        try {
+            return StartSearch.firstFrom(topics, topic, start.toEpochMilli());
+        } catch (LogGapException e) {
+            throw new UserError(
+                    "The start of the bridge of %s cannot be found: %s.".formatted(topic, e.getMessage()), e);
+        }
     }
 
     /// See [JobSpec#loadedBefore].

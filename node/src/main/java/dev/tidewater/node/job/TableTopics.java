@@ -2,12 +2,11 @@ package dev.tidewater.node.job;
 
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
-import dev.tidewater.api.table.Rows;
 import dev.tidewater.api.table.TableDraft;
-import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Topic;
-import dev.tidewater.core.table.TableRecords;
+import dev.tidewater.core.table.TableLoad;
 import dev.tidewater.kafka.BlockingLog;
+import dev.tidewater.kafka.StartSearch;
 import dev.tidewater.kafka.TopicSetup;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.Config;
@@ -43,19 +42,10 @@ final class TableTopics {
     }
 
     private static void demandFit(String topic, Topics topics) {
-
-        TableDraft draft = new TableDraft(Rows.NONE);
-        List<Long> starts = topics.startOffsets(topic);
         try (BlockingLog log = new BlockingLog(topics)) {
-            for (int index = 0; index < starts.size(); index++) {
-                log.readWhile(new Partition(topic, index), starts.get(index), record -> {
-                    if (TableDraft.FULL.equals(TableRecords.put(draft, record))) {
-                        throw new UserError(
-                                "The topic %s is too large for a shared table: %s. Read it with flow.keyedTable."
-                                        .formatted(topic, TableDraft.FULL));
-                    }
-                    return true;
-                });
+            if (log.tryAsTable(topic, StartSearch.stableEnds(topics, topic)) == TableLoad.Outcome.TOO_LARGE) {
+                throw new UserError("The topic %s is too large for a shared table: %s. Read it with flow.keyedTable."
+                        .formatted(topic, TableDraft.FULL));
             }
         }
     }

@@ -1,0 +1,25 @@
+package dev.tidewater.core.bridge;
+
+import dev.tidewater.core.log.Partition;
+
+/// Offsets of somebody else's topic that lack records which the job has not read.
+///
+/// @param to the first offset after it
+public record Gap(Kind kind, int partition, long from, long to) {
+    /// How the records went.
+    public enum Kind {
+        /// The partition now starts at `to`.
+        DELETED,
+        /// Compaction has removed some of them, and they were old enough for that to include tombstones.
+        COMPACTED
+    }
+
+    /// Says what has happened.
+    public String text(String topic) {
+        String offsets = "offsets %d to %d of %s".formatted(from, to - 1, new Partition(topic, partition));
+        return switch (kind) {
+            case DELETED -> offsets + " were deleted before the job had read them";
+            case COMPACTED -> "compaction may have removed unread deletions from " + offsets;
+        };
+    }
+}

@@ -1,0 +1,110 @@
+package dev.tidewater.core.table;
+
+import dev.tidewater.api.table.Row;
+import dev.tidewater.api.table.Rows;
+import dev.tidewater.api.table.TableDraft;
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.KeyHash;
+import java.util.List;
+import java.util.function.Consumer;
+
+/// Works out the rows that a topic's records add up to, in bounded memory.
+///
+/// Only the final size counts, however many rows the topic has had. If the rows so far take too much room, it goes on
+/// with the keys of a narrower range of hashes, and reads the topic again for the others.
+public final class TableLoad implements AutoCloseable {
+    private static final long HASHES = 1L << Integer.SIZE;
+
+    /// How far it has come.
+    public enum Outcome {
+        PENDING,
+        LOADED,
+        TOO_LARGE,
+        /// The topic has lost records meanwhile.
+        SPOILT
+    }
+
+    private final Log log;
+    private final String topic;
+    private final int partitions;
+    private final TableDraft draft = new TableDraft(Rows.NONE, TableRecords.MOST_DRAFT_BYTES);
+    private Consumer<TableRecords.Refusal> onRefusal = _ -> {};
+    private TopicScan scan;
+    private long fromHash;
+    private long toHash = HASHES;
+    private Outcome outcome = Outcome.PENDING;
+
+    /// @param ends for each partition, an offset at which it stops if the partition is longer
+    public TableLoad(Log log, String topic, List<Long> ends, long presentMs) {
+        this.log = log;
+        this.topic = topic;
+        this.partitions = ends.size();
+        this.scan = new TopicScan(log, topic, ends, presentMs);
+    }
+
+    void tellRefusals(Consumer<TableRecords.Refusal> listener) {
+        onRefusal = listener;
+    }
+
+    /// Takes a slice of records while the outcome is pending, and returns whether there were any.
+    public boolean advance(long presentMs) {
+        boolean worked = scan.advance(presentMs, this::put);
+        boolean isDone = scan.isDone();
+        if (scan.isSpoilt()) {
+            outcome = Outcome.SPOILT;
+        } else if (toHash == fromHash || (isDone && !draft.fits())) {
+            outcome = Outcome.TOO_LARGE;
+        } else if (isDone && toHash == HASHES) {
+            outcome = Outcome.LOADED;
+        } else if (isDone) {
+            List<Long> ends =
+                    scan.places().stream().map(TableProgress.Place::offset).toList();
+            scan.close();
+            scan = new TopicScan(log, topic, ends, presentMs);
+            fromHash = toHash;
+            toHash = HASHES;
+        }
+        return worked;
+    }
+
+    private void put(Partition partition, LogRecord record) {
+        for (long hash = Integer.toUnsignedLong(record.keyHash()); fromHash <= hash && hash < toHash; narrow()) {
+            TableRecords.Refusal refusal = TableRecords.put(draft, record, partition, partitions);
+            if (refusal == null) {
+                return;
+            }
+            if (!refusal.isForRoom()) {
+                onRefusal.accept(refusal);
+                return;
+            }
+        }
+    }
+
+    private void narrow() {
+        toHash = (fromHash + toHash) / 2;
+        for (Row row : draft.changes()) {
+            if (Integer.toUnsignedLong(KeyHash.of(row.key(), 0, row.key().length)) >= toHash) {
+                var _ = draft.put(row.key(), null);
+            }
+        }
+    }
+
+    public Outcome outcome() {
+        return outcome;
+    }
+
+    Rows rows() {
+        return draft.rows();
+    }
+
+    TopicScan scan() {
+        return scan;
+    }
+
+    @Override
+    public void close() {
+        scan.close();
+    }
+}

@@ -1,0 +1,3 @@
+# witness-1
+
+See [topics-3](topics-3.md).
