@@ -10,7 +10,6 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +19,12 @@ final class Decompressor {
     static final int MAX_RECORD_BYTES = Topic.MAX_INPUT_BYTES;
 
     private static final int PIECE_BYTES = 128 << 10;
+
+    /// The byte of an LZ4 frame that gives the size of its blocks.
+    private static final int LZ4_BLOCK_SIZE_AT = 5;
+
+    /// That of the highest usual level of compression.
+    private static final long ZSTD_WINDOW_BYTES = 8 << 20;
     /// Enough for a record's attributes, time delta and offset delta.
     private static final int PREFIX_BYTES = 16;
 
@@ -27,17 +32,21 @@ final class Decompressor {
 
     private final int codec;
     private final ByteBuffer compressed;
-    private final BufferSupplier buffers;
+    private final OpenStreams streams;
     private final int count;
     private int recordsLeft;
+
+    /// How many decompressed bytes it has passed.
+    private long passedBytes;
+
     private @Nullable InputStream stream;
 
-    Decompressor(int codec, ByteBuffer compressed, int count, BufferSupplier buffers) {
+    Decompressor(int codec, ByteBuffer compressed, int count, OpenStreams streams) {
         this.codec = codec;
         this.compressed = compressed;
         this.count = count;
         this.recordsLeft = count;
-        this.buffers = buffers;
+        this.streams = streams;
     }
 
     boolean hasMore() {
@@ -49,7 +58,8 @@ final class Decompressor {
             if (stream == null) {
                 stream = Compression.of(CompressionType.forId(codec))
                         .build()
-                        .wrapForInput(compressed.duplicate(), BatchFormat.VERSION, buffers);
+                        .wrapForInput(compressed.duplicate(), BatchFormat.VERSION, streams.buffers);
+                stream.skipNBytes(passedBytes);
             }
             ByteWriter out = new ByteWriter();
             for (; recordsLeft > 0 && out.length() < PIECE_BYTES; recordsLeft--) {
@@ -57,6 +67,8 @@ final class Decompressor {
             }
             if (recordsLeft == 0) {
                 close();
+            } else {
+                streams.onRead(this, heldBy(stream));
             }
             return out.toArray();
         } catch (VirtualMachineError | LinkageError e) {
@@ -66,14 +78,28 @@ final class Decompressor {
         }
     }
 
+    /// About the most memory that the codec has for its open stream, in the heap or outside.
+    private long heldBy(InputStream open) throws IOException {
+        return PIECE_BYTES
+                + switch (CompressionType.forId(codec)) {
+                    case NONE, GZIP -> 0;
+                    // It expands a block at once, and without Java's framing that is the whole batch.
+                    case SNAPPY -> compressed.remaining() + passedBytes + open.available();
+                    case LZ4 -> 1L << (2 * ((compressed.get(LZ4_BLOCK_SIZE_AT) >> 4) & 7) + 8);
+                    case ZSTD -> Math.min(passedBytes, ZSTD_WINDOW_BYTES);
+                };
+    }
+
     /// Goes back to the batch's first record.
     void rewind() {
         close();
         recordsLeft = count;
+        passedBytes = 0;
     }
 
-    /// Frees the codec's native memory.
+    /// Frees the codec's memory until the next piece.
     void close() {
+        streams.onClosed(this);
         try {
             if (stream != null) {
                 stream.close();
@@ -84,11 +110,12 @@ final class Decompressor {
         }
     }
 
-    private static void copyRecord(InputStream in, ByteWriter out) throws IOException {
+    private void copyRecord(InputStream in, ByteWriter out) throws IOException {
         int length = ByteUtils.readVarint(in);
         if (length < 0) {
             throw new IOException("a record has length " + length);
         }
+        passedBytes += (long) ByteUtils.sizeOfVarint(length) + length;
         if (length <= MAX_RECORD_BYTES) {
             out.putVarint(2L * length);
             int at = out.reserve(length);

@@ -3,7 +3,6 @@ package dev.tidewater.kafka;
 import dev.tidewater.core.log.LogRecord;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// What one reader has fetched and not yet passed. Batches are checked and sifted as they arrive, and their records
@@ -19,7 +18,7 @@ final class FetchedRecords {
         default void onBatch(long producerId, int firstSequence, long baseOffset, long lastOffset) {}
     }
 
-    private final BufferSupplier buffers;
+    private final OpenStreams streams;
     private final @Nullable MarkerListener markers;
     private final RecordCursor cursor;
     private final RecordCursor previewer;
@@ -33,8 +32,8 @@ final class FetchedRecords {
     private long heldBytes;
 
     /// With a listener, it keeps no records.
-    FetchedRecords(long offset, BufferSupplier buffers, @Nullable MarkerListener markers) {
-        this.buffers = buffers;
+    FetchedRecords(long offset, OpenStreams streams, @Nullable MarkerListener markers) {
+        this.streams = streams;
         this.markers = markers;
         this.tail = Run.empty(offset);
         this.cursor = new RecordCursor(tail);
@@ -117,7 +116,7 @@ final class FetchedRecords {
         Run run = new Run(bytes, start, codec == 0 ? end : start, view.getLong(at), timeMs, stampedByBroker);
         if (codec != 0) {
             run.rest = new Decompressor(
-                    codec, view.slice(start, end - start), view.getInt(at + BatchFormat.COUNT), buffers);
+                    codec, view.slice(start, end - start), view.getInt(at + BatchFormat.COUNT), streams);
         }
         return run;
     }

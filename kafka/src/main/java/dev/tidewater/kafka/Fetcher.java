@@ -23,7 +23,6 @@ import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// Groups readers into fetch requests. Those that are ready together share one, and a reader that becomes ready later
@@ -49,7 +48,7 @@ final class Fetcher {
     private final Cadence ledgers = new Cadence(MS);
 
     private final int bufferBytes;
-    private final BufferSupplier codecBuffers = BufferSupplier.create();
+    private final OpenStreams streams = new OpenStreams();
     private final List<KafkaReader> readers = new ArrayList<>();
     private final List<KafkaReader> ready = new ArrayList<>();
     private final List<KafkaReader> due = new ArrayList<>();
@@ -67,17 +66,17 @@ final class Fetcher {
     }
 
     KafkaReader open(Route route, long offset, Isolation isolation, FetchedRecords.@Nullable MarkerListener markers) {
-        return add(route, isolation, new FetchedRecords(offset, codecBuffers, markers), null, false);
+        return add(route, isolation, new FetchedRecords(offset, streams, markers), null, false);
     }
 
     /// Opens a reader that goes on only in the log that held `seen`.
     KafkaReader resume(Route route, long offset, Isolation isolation, @Nullable Landmark seen) {
-        return add(route, isolation, new FetchedRecords(offset, codecBuffers, null), seen, false);
+        return add(route, isolation, new FetchedRecords(offset, streams, null), seen, false);
     }
 
     /// Opens a reader that keeps no records and fetches few. Neither its waiting nor what it finds concerns the log.
     KafkaReader probe(Route route, long offset, @Nullable Landmark seen) {
-        return add(route, Isolation.REPLICATED, new FetchedRecords(offset, codecBuffers, (_, _, _) -> {}), seen, true);
+        return add(route, Isolation.REPLICATED, new FetchedRecords(offset, streams, (_, _, _) -> {}), seen, true);
     }
 
     private KafkaReader add(

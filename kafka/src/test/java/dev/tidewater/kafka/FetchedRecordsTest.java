@@ -32,7 +32,6 @@ import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 
 /// Holds the batch parser and writer to Kafka's own, on logs drawn from a seed.
 class FetchedRecordsTest {
@@ -249,7 +248,7 @@ class FetchedRecordsTest {
 
     @Example
     void aFetchIsLetGoOnceItHasBeenPassed() {
-        FetchedRecords records = new FetchedRecords(0, BufferSupplier.NO_CACHING, null);
+        FetchedRecords records = new FetchedRecords(0, new OpenStreams(), null);
         WeakReference<byte[]> fetch = addOneRecord(records);
         records.advance();
         assertThat(records.peek()).isNull();
@@ -288,7 +287,7 @@ class FetchedRecordsTest {
     }
 
     private static FetchedRecords at(long offset) {
-        return new FetchedRecords(offset, BufferSupplier.create(), null);
+        return new FetchedRecords(offset, new OpenStreams(), null);
     }
 
     private static byte[] bytes(Random random) {

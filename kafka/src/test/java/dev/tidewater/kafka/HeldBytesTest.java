@@ -12,7 +12,6 @@ import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -24,7 +23,7 @@ class HeldBytesTest {
     @ParameterizedTest
     @EnumSource(CompressionType.class)
     void aReaderThatDropsWhatItHasDecompressedGoesOnWhereItWas(CompressionType type) {
-        FetchedRecords records = new FetchedRecords(0, BufferSupplier.create(), null);
+        FetchedRecords records = new FetchedRecords(0, new OpenStreams(), null);
         for (int first : new int[] {0, 10}) {
             SimpleRecord[] batch = IntStream.range(first, first + 10)
                     .mapToObj(i -> new SimpleRecord(i, new byte[50_000 + i]))
@@ -55,12 +54,35 @@ class HeldBytesTest {
     void whatAReaderHasDecompressedCounts() {
         MemoryRecords batch =
                 MemoryRecords.withRecords(Compression.gzip().build(), new SimpleRecord(new byte[VALUE_BYTES]));
-        FetchedRecords records = new FetchedRecords(0, BufferSupplier.NO_CACHING, null);
+        FetchedRecords records = new FetchedRecords(0, new OpenStreams(), null);
         records.add(ByteBuffer.wrap(Utils.toArray(batch.buffer())), null);
 
         assertThat(requireNonNull(records.peek()).value().length()).isEqualTo(VALUE_BYTES);
         assertThat(records.heldBytes())
                 .as("the bytes that count against the budget")
                 .isGreaterThanOrEqualTo(VALUE_BYTES);
+    }
+
+    @ParameterizedTest
+    @EnumSource(value = CompressionType.class, names = "NONE", mode = EnumSource.Mode.EXCLUDE)
+    void readersThatTakeTurnsKeepFewStreamsOpenAndMissNothing(CompressionType type) {
+        SimpleRecord[] batch = IntStream.range(0, 9)
+                .mapToObj(i -> new SimpleRecord(i, new byte[70_000 + i]))
+                .toArray(SimpleRecord[]::new);
+        byte[] fetched = Utils.toArray(
+                MemoryRecords.withRecords(Compression.of(type).build(), batch).buffer());
+        OpenStreams streams = new OpenStreams();
+        List<FetchedRecords> readers = IntStream.range(0, 128)
+                .mapToObj(_ -> new FetchedRecords(0, streams, null))
+                .toList();
+        readers.forEach(reader -> reader.add(ByteBuffer.wrap(fetched), null));
+        for (int i = 0; i < batch.length; i++) {
+            for (FetchedRecords reader : readers) {
+                assertThat(requireNonNull(reader.peek()).value().length()).isEqualTo(70_000 + i);
+                reader.advance();
+                assertThat(streams.count()).isLessThanOrEqualTo(64);
+            }
+        }
+        assertThat(streams.count()).isZero();
     }
 }

@@ -15,7 +15,6 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -59,7 +58,7 @@ class OldFormatsTest {
     private static List<String> read(byte[] fetched) {
         PartitionData answer = new PartitionData().setRecords(MemoryRecords.readableRecords(ByteBuffer.wrap(fetched)));
         OldFormats.convert(answer);
-        FetchedRecords records = new FetchedRecords(6, BufferSupplier.NO_CACHING, null);
+        FetchedRecords records = new FetchedRecords(6, new OpenStreams(), null);
         records.add(((MemoryRecords) answer.records()).buffer(), null);
         List<String> found = new ArrayList<>();
         for (LogRecord record; (record = records.peek()) != null; records.advance()) {
