@@ -5,4 +5,4 @@
 - **Cause.** Readers passed over compacted offsets.
 - **Fix.** `OutsideReader` stops at such offsets if the unread records may be that old. `TableSweep` then drops a shared table's rows that the topic no longer has. A keyed table, and a shared one whose topic also expires, wait for consent. See [the design](../gaps-in-outside-topics.md).
 - **Cost.** The topic is read twice more, while readers wait. The time of such a deletion is lost with its record, so events during the stop may miss the row too early.
-- **Test.** `TableFeedTest.aRowWhoseTombstoneIsGoneIsDroppedAndOtherChangesKeepTheirTimes` and `inATopicThatExpiresTooThatNeedsConsent`.
+- **Test.** `TableFeedTest.aRowWhoseTombstoneIsGoneIsDroppedAndOtherChangesKeepTheirTimes`, `inATopicThatExpiresTooThatNeedsConsent`, and `KeyedTablesTest.eventsWaitIfCompactionMayHaveRemovedAnUnreadTombstone`.

@@ -51,6 +51,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             RetryCommand.class,
             MigrateCommand.class,
             AcceptLossCommand.class,
+            AcceptGapCommand.class,
             SetTimeBackCommand.class,
             GoOnWithoutCommand.class,
             PlacePartitionsCommand.class,

@@ -453,7 +453,7 @@ final class KafkaReader implements LogReader {
                     : Math.max(next, BatchHeaders.baseOffset(batches));
             fetcher.onHoles(BatchHeaders.holes(batches, route.partition, from, records.fetchOffset()));
             hasTaken = true;
-        } else if (continuity.mayBeCompacted && isolation == Isolation.REPLICATED) {
+        } else if (continuity.mayBeCompacted) {
             compactedTo =
                     Math.max(compactedTo, Math.min(BatchHeaders.compactedTo(batches, next), records.fetchOffset()));
         }

@@ -156,6 +156,11 @@ public final class Operator {
         return List.of(client.insist(request, Loss[].class, onDelay));
     }
 
+    /// Has the readers of a topic go on without the records that it lacks, and returns what they waited at.
+    public List<String> acceptGap(String topic) {
+        return List.of(client.call(post("/api/gaps/accept").with("topic", topic), String[].class));
+    }
+
     /// Has parked inputs rejected, and returns those.
     public List<StuckView> skip(List<String> ids) {
         return List.of(client.call(post("/api/skip").with("ids", String.join(",", ids)), StuckView[].class));

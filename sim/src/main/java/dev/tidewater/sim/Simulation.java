@@ -116,6 +116,7 @@ public final class Simulation {
                 scenario.workload().layout(), scenario.setup(), new Scheduler(trace), new Dice(~scenario.seed()));
         world.scheduler().note(scenario::toString);
         this.cluster = new Cluster(world, scenario.isReshaped() ? Shapes.wiredFor(world.layout(), 0) : world.layout());
+        GapAccepter.employ(cluster);
     }
 
     public World world() {

@@ -13,6 +13,8 @@ import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Params;
 import dev.tidewater.api.TableTime;
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
@@ -20,6 +22,7 @@ import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.cluster.World;
+import dev.tidewater.sim.log.Cleaner;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.world.Dice;
@@ -120,6 +123,70 @@ class KeyedTablesTest {
         world.scheduler().runFor(20 * SECOND);
 
         assertThat(output(world)).isEqualTo(wanted);
+        cluster.nodes().forEach(Node::kill);
+    }
+
+    @Test
+    void aLoadedRowIsTheLatestOfAllPartitions() {
+        JobSpec spec = new JobSpec(1, 4, 1, 2, "secret", Map.of("rows", List.of(0L, 0L)))
+                .loading(Map.of("rows", List.of(2L, 2L)));
+        Graph graph = Flow.graphOf(new Enriching("job", TableTime.loadedFirst(), false), Map.of());
+        World world = World.of(new Layout(graph, spec), Setup.standard(3, 1), new Scheduler(null), new Dice(1));
+        int[] partitions = {0, 1, 1, 0};
+        for (int i = 0; i < partitions.length; i++) {
+            var row = new Stored.Payload(("k" + i / 2).getBytes(UTF_8), ("row " + i).getBytes(UTF_8), Map.of());
+            world.brokers().partition(new Partition("rows", partitions[i])).replay(0, DAY_MS + i, row);
+        }
+        send(world, "in", "k0", "", 0);
+        send(world, "in", "k1", "", 0);
+        Cluster cluster = new Cluster(world);
+        world.scheduler().runFor(30 * SECOND);
+
+        assertThat(output(world)).containsExactlyInAnyOrder("row 1", "row 3");
+        cluster.nodes().forEach(Node::kill);
+    }
+
+    /// With a stop, the bridge finds the wrong timestamp in the past.
+    @ParameterizedTest
+    @ValueSource(ints = {0, 60})
+    void aFastBrokersRowDoesNotOutliveItsReplacement(int stoppedSeconds) {
+        World world = world(new Enriching("job", TableTime.loadedFirst(), false), 0);
+        send(world, "rows", "k", "old", -20_000);
+        send(world, "rows", "k", "new", 0);
+        world.scheduler().runFor(stoppedSeconds * SECOND);
+        Cluster cluster = new Cluster(world);
+        world.scheduler().runFor(30 * SECOND);
+        send(world, "in", "k", "", 0);
+        world.scheduler().runFor(10 * SECOND);
+
+        assertThat(output(world)).containsExactly("new");
+        cluster.nodes().forEach(Node::kill);
+    }
+
+    @Test
+    void eventsWaitIfCompactionMayHaveRemovedAnUnreadTombstone() {
+        World world = world(new Enriching("job", TableTime.loadedFirst(), false), 0);
+        SimPartition rows = topic(world, "rows");
+        send(world, "rows", "k", "deleted", 0);
+        Cluster cluster = new Cluster(world);
+        world.scheduler().runFor(30 * SECOND);
+        cluster.nodes().forEach(Node::kill);
+        rows.produce(new Stored.Payload("k".getBytes(UTF_8), null, Map.of()));
+        send(world, "rows", "other", "row", 0);
+        world.scheduler().runFor(2 * DAY_MS * MS);
+        Cleaner.compactSink(rows, rows.end());
+        send(world, "in", "other", "", 0);
+        cluster.nodes().forEach(Node::start);
+        world.scheduler().runFor(60 * SECOND);
+        cluster.workers().forEach(KeyedTablesTest::restart);
+        world.scheduler().runFor(60 * SECOND);
+
+        Coordinator leader = requireNonNull(cluster.leader());
+        assertThat(output(world)).isEmpty();
+        assertThat(leader.status().problems()).anyMatch(problem -> problem.contains("accept-gap rows"));
+        assertThat(leader.gaps().accept("rows")).singleElement().asString().contains("compaction");
+        world.scheduler().runFor(30 * SECOND);
+        assertThat(output(world)).containsExactly("row");
         cluster.nodes().forEach(Node::kill);
     }
 

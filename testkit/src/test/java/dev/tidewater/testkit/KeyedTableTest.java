@@ -106,4 +106,13 @@ class KeyedTableTest {
         tester.advanceTo(7_002);
         assertThat(output(tester, "all")).containsExactly("trip north");
     }
+
+    @Test
+    void anUpgradeCannotChangeTheDelay() {
+        JobTester tester = afterHistory(TableTime.loadedFirst());
+        TableTime prompt = TableTime.loadedFirst().withoutDelay(Duration.ofMillis(250));
+
+        assertThatThrownBy(() -> tester.upgrade(() -> new Enriching("job", prompt)))
+                .hasMessageContaining("fleets would have another delay");
+    }
 }

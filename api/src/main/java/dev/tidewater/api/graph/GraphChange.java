@@ -155,8 +155,12 @@ public record GraphChange(Graph old, Graph declared, Set<String> dropped) {
     private Stream<String> joinsWithoutRows() {
         return TableJoin.in(declared).stream()
                 .filter(join -> !join.hasRowsFrom(old, dropped))
-                .map(join -> "the join '%s' would lack the rows that the table %s has now"
-                        .formatted(join.name(), join.topic()));
+                .map(join -> TableJoin.in(old).stream()
+                                .anyMatch(earlier ->
+                                        earlier.topic().equals(join.topic()) && earlier.delayMs() != join.delayMs())
+                        ? "the keyed table %s would have another delay".formatted(join.topic())
+                        : "the join '%s' would lack the rows that the table %s has now"
+                                .formatted(join.name(), join.topic()));
     }
 
     private static List<String> tablesOf(Graph version) {

@@ -7,7 +7,8 @@ import java.util.List;
 /// A join with a keyed table. It keeps the table's rows as its own state, so it has to have seen the whole topic.
 ///
 /// @param name that of both its stage and its operator
-public record TableJoin(String name, String topic) {
+/// @param delayMs the table's. With another, a later change could overtake one that waits for its time.
+public record TableJoin(String name, String topic, long delayMs) {
     public static List<TableJoin> in(Graph graph) {
         List<TableJoin> joins = new ArrayList<>();
         for (Node node : graph.declaredNodes()) {
@@ -15,7 +16,8 @@ public record TableJoin(String name, String topic) {
                     && graph.rootOf(stage.feeds().getFirst().input()) instanceof Node.Source source
                     && source.bridgedTopic() != null
                     && source.bridging().isTable()) {
-                joins.add(new TableJoin(stage.name(), source.bridgedTopic()));
+                joins.add(new TableJoin(
+                        stage.name(), source.bridgedTopic(), source.bridging().delayMs()));
             }
         }
         return joins;

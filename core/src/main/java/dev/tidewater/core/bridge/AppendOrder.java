@@ -25,12 +25,26 @@ final class AppendOrder {
     /// @param passedMs the time that the lanes have reached
     long date(int partition, long stampMs, long passedMs, long presentMs) {
         long backMs = lastMs[partition] - stampMs;
-        boolean isAhead = stampMs > presentMs + AgreedClock.TOLERANCE_MS;
+
         boolean isBehind = backMs > 0 && (backMs <= MOST_STEP_BACK_MS || stampMs <= passedMs);
-        if (!isAhead && !isBehind) {
+        if (!isAhead(stampMs, presentMs) && !isBehind) {
             lastMs[partition] = stampMs;
         }
         return lastMs[partition];
+    }
+
+    /// The same for a keyed table, whose latest value must win however long a step back is.
+    ///
+    /// @param ownMs the time that its timestamp gives it
+    long dateChange(int partition, long stampMs, long ownMs, long presentMs) {
+        if (!isAhead(stampMs, presentMs)) {
+            lastMs[partition] = Math.max(lastMs[partition], ownMs);
+        }
+        return lastMs[partition];
+    }
+
+    private static boolean isAhead(long stampMs, long presentMs) {
+        return stampMs > presentMs + AgreedClock.TOLERANCE_MS;
     }
 
     /// See [Progress#waitingMs].

@@ -21,6 +21,7 @@ final class BridgeClock {
 
     private @Nullable Timing timing;
     private boolean isDeclared;
+    private boolean isTable;
     private long latenessMs;
     private long delayMs;
     private long presentMs;
@@ -35,6 +36,7 @@ final class BridgeClock {
     void beginTurn(Bridging bridging, boolean mayDeclare, long newPresentMs) {
         BridgeTime declared = bridging.time();
         isDeclared = bridging.declaredTime() != null;
+        isTable = bridging.isTable();
         presentMs = newPresentMs;
         delayMs = bridging.delayMs();
         latenessMs = declared instanceof OwnTimestamps own ? own.lateness().toMillis() - delayMs : 0;
@@ -96,6 +98,9 @@ final class BridgeClock {
     long date(int partition, LogRecord record, TableStamps stamps) {
         if (!isDeclared && sorts() && record.isStampedByBroker()) {
             return appendOrder.date(partition, record.timestampMs(), passedMs(), presentMs);
+        }
+        if (isTable && sorts() && record.isStampedByBroker() && record.offset() >= stamps.loadedBefore()) {
+            return appendOrder.dateChange(partition, record.timestampMs(), stampOf(record, stamps), presentMs);
         }
         long copyMs = timeOf(stampOf(record, stamps));
         if (!sorts()) {

@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +64,8 @@ public final class Ferry implements AutoCloseable {
     private final FormerRejects formerRejects;
     private final Rewinds rewinds;
     private final SizeLimit limit;
-    private final Consumer<Skip> onSkip;
+    private final GapWatch gaps;
+    private final boolean isTable;
     private final int sliceItems;
     private final Merge merge = new Merge();
     private final DecompressionBudget decompressed = new DecompressionBudget();
@@ -85,6 +87,8 @@ public final class Ferry implements AutoCloseable {
     private boolean copiesEnvelopes;
     private int partitions;
     private boolean isScanning;
+    private boolean isLoading;
+    private long heldMs = Long.MAX_VALUE;
     private boolean hasFenced;
     private boolean hasBegun;
     private @Nullable ForeignCopies foreignCopies;
@@ -110,7 +114,9 @@ public final class Ferry implements AutoCloseable {
         this.formerRejects = new FormerRejects(layout, share.stage());
         this.rewinds = rewinds;
         this.limit = limit;
-        this.onSkip = onSkip;
+        this.isTable = Bridging.of(layout.graph(), share.stage().topic()).isTable();
+        this.gaps = new GapWatch(
+                log, share.stage(), isTable, start, spec.startMs(share.stage().topic()), onSkip);
         this.sliceItems = sliceItems;
         this.clock = new BridgeClock(start);
         clock.advanceTo(spec.startMs(share.stage().topic()));
@@ -123,6 +129,21 @@ public final class Ferry implements AutoCloseable {
     /// Says whether the job may read the envelopes of the records that are still to be copied.
     public void copyEnvelopes(boolean areRead) {
         copiesEnvelopes = areRead;
+    }
+
+    /// Hears which gaps the operator has accepted.
+    public void onRecorded(Progress recorded) {
+        gaps.onRecorded(recorded.knownGaps());
+    }
+
+    /// Keeps the time of records with their own timestamps below this one.
+    public void holdBefore(long timeMs) {
+        heldMs = timeMs;
+    }
+
+    /// Whether its time has come as far as that allows.
+    public boolean isHeld() {
+        return clock.timeMs() >= heldMs - 1;
     }
 
     /// Hears what this machine's own clock shows.
@@ -160,16 +181,24 @@ public final class Ferry implements AutoCloseable {
                 log.recountPartitions();
             }
         }
+        gaps.beginTurn(presentMs, merge);
+        if (gaps.isWaiting()) {
+            merge.survey();
+            isScanning = false;
+            return 0;
+        }
         Merge.Turn turn;
         try {
-            turn = take(presentMs);
+            turn = isLoading ? load(nowMs, presentMs) : take(presentMs);
         } catch (UnknownLimit _) {
             turn = new Merge.Turn(0, 0, 0);
         }
         isScanning = turn.scanned() > 0;
-        if (nowMs - announcedMs >= ANNOUNCE_MS) {
+        if (nowMs - announcedMs >= ANNOUNCE_MS && !gaps.isWaiting()) {
             arrears.onWatched(merge.watchedMs());
-            clock.advanceTo(Math.min(Math.min(turn.boundMs(), arrears.boundMs()), unknownPartitionsBoundMs()) - 1);
+            clock.advanceTo(
+                    Math.min(Math.min(turn.boundMs(), arrears.boundMs()), Math.min(heldMs, unknownPartitionsBoundMs()))
+                            - 1);
             announce(nowMs);
         }
         return turn.taken();
@@ -184,6 +213,17 @@ public final class Ferry implements AutoCloseable {
                 appendFrontier(home, reachedMs);
             }
         }
+    }
+
+    /// The rows that are loaded first share a millisecond. Their lanes are taken there beforehand, so each row counts
+    /// as its copy comes, and not by its partition's number.
+    private Merge.Turn load(long nowMs, long presentMs) {
+        clock.advanceTo(tableStamps.getFirst().firstMs());
+        announce(nowMs);
+        OptionalInt taken = merge.takeLoaded(
+                sliceItems, presentMs, each -> tableStamps.get(each.index()).loadedBefore(), this::copy);
+        isLoading = taken.isPresent();
+        return new Merge.Turn(taken.orElse(0), 0, 0);
     }
 
     private Merge.Turn take(long presentMs) {
@@ -220,7 +260,9 @@ public final class Ferry implements AutoCloseable {
     private long unknownPartitionsBoundMs() {
         return clock.timing() == Timing.ARRIVAL
                 ? Long.MAX_VALUE
-                : clock.earliestPresentMs() - log.partitionsAgeMs(share.stage().topic()) - clock.latenessMs();
+                : PartitionCount.of(log, share.stage().topic(), clock.earliestPresentMs())
+                                .atMs()
+                        - clock.latenessMs();
     }
 
     private void openNewPartitions(long presentMs) {
@@ -234,16 +276,20 @@ public final class Ferry implements AutoCloseable {
             clock.appendOrder.addPartition(start.waiting().getOrDefault(partitions, 0L));
             TableStamps stamps = new TableStamps(spec, partition);
             tableStamps.add(stamps);
+            long offset = start.offsets().getOrDefault(partitions, first);
+            isLoading |= offset < stamps.loadedBefore();
+            // Rows that a table has taken in may have been replaced by the history that it has not.
+            long historyEnd = isTable && offset > first ? 0 : spec.historyEnd(partition);
             merge.add(new Inflow(
                     log,
                     partition,
-                    start.offsets().getOrDefault(partitions, first),
+                    offset,
                     sliceItems,
                     wasUnwatched,
                     decompressed,
                     record -> clock.stampOf(record, stamps),
                     stampMs -> arrears.onStamp(stampMs, clock.passedMs(), clock.presentMs()),
-                    onSkip));
+                    gaps.guide(historyEnd)));
         }
     }
 
@@ -268,7 +314,7 @@ public final class Ferry implements AutoCloseable {
         if (share.feeds(home)) {
             if (!clock.sorts()) {
                 toldMs[home] = timeMs;
-            } else if (key.length() > 0 && mayBeLate) {
+            } else if (key.length() > 0 && mayBeLate && !isLoading) {
                 clock.countIfLate(timeMs);
             }
             new Origin(
@@ -345,7 +391,8 @@ public final class Ferry implements AutoCloseable {
                 null,
                 clock.late(),
                 clock.appendOrder.waitingAt(clock.timeMs()),
-                hasFenced);
+                hasFenced,
+                gaps.gaps());
     }
 
     /// How far it is behind, while there is a backlog. The wait for the declared lateness does not count.
@@ -356,6 +403,9 @@ public final class Ferry implements AutoCloseable {
 
     /// Why its time does not follow the clock, if the operator can change that.
     public Optional<String> notice() {
+        if (gaps.isWaiting()) {
+            return gaps.notice();
+        }
         String topic = share.stage().topic();
         if (clock.timing() == null && merge.hasOvertaken()) {
             return Optional.of(

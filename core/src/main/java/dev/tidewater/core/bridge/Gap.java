@@ -1,11 +1,15 @@
 package dev.tidewater.core.bridge;
 
 import dev.tidewater.core.log.Partition;
+import java.util.Comparator;
 
 /// Offsets of somebody else's topic that lack records which the job has not read.
 ///
 /// @param to the first offset after it
 public record Gap(Kind kind, int partition, long from, long to) {
+    static final Comparator<Gap> BY_PLACE =
+            Comparator.comparingInt(Gap::partition).thenComparing(Gap::kind);
+
     /// How the records went.
     public enum Kind {
         /// The partition now starts at `to`.

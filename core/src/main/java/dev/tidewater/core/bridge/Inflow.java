@@ -5,7 +5,6 @@ import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 
@@ -47,11 +46,11 @@ final class Inflow implements AutoCloseable {
             DecompressionBudget budget,
             ToLongFunction<LogRecord> stampOf,
             LongConsumer onStamp,
-            Consumer<Skip> onSkip) {
+            OutsideReader.Guide guide) {
         this.partition = partition;
-        this.records = new SkippingReader(log, partition, offset, null, onSkip);
+        this.records = new OutsideReader(log, partition, offset, null, guide);
         this.budget = budget;
-        this.scout = new Scout(log, partition, blockOffsets, stampOf, onStamp);
+        this.scout = new Scout(log, partition, blockOffsets, stampOf, onStamp, guide);
         this.onStamp = onStamp;
         this.drainage = new Drainage(log, partition, mayHaveBeenOut);
         this.backlogOffsets = BACKLOG_BLOCKS * blockOffsets;

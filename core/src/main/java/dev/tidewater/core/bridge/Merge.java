@@ -3,10 +3,13 @@ package dev.tidewater.core.bridge;
 import static java.util.Comparator.comparingLong;
 
 import dev.tidewater.core.bridge.Inflow.Receiver;
+import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Migration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -14,6 +17,7 @@ import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /// Decides which of a bridged topic's partitions is read next, and how far time may go meanwhile. It holds no record
 /// itself, and gives none a time. Each way of taking records throws [LogGapException] if a partition is no longer the
@@ -30,6 +34,9 @@ final class Merge implements AutoCloseable {
     record Turn(int taken, int scanned, long boundMs) {}
 
     private record Head(Inflow inflow, long timeMs) {}
+
+    private static final Comparator<Head> EARLIEST_FIRST =
+            comparingLong(Head::timeMs).thenComparingInt(head -> head.inflow.partition.index());
 
     private final List<Inflow> all = new ArrayList<>();
     /// The index of the partition whose turn it is.
@@ -127,6 +134,51 @@ final class Merge implements AutoCloseable {
         return new Turn(turn.taken(), scanned, turn.boundMs());
     }
 
+    /// For the rows of a table that is loaded first, which count in the order of their copies. It hands on the least
+    /// timestamp among the partitions' heads, once each partition that has more such rows shows one.
+    ///
+    /// @param end gives the offset before which a partition's rows are loaded first
+    /// @return how many it has handed on, or empty if none is left
+    OptionalInt takeLoaded(int limit, long presentMs, ToLongFunction<Partition> end, Receiver receiver) {
+        Queue<Head> heads = new PriorityQueue<>(EARLIEST_FIRST);
+        Predicate<Inflow> findsHead = inflow -> {
+            OptionalLong stampMs = inflow.headStampMs();
+            if (inflow.position() >= end.applyAsLong(inflow.partition)) {
+                return true;
+            }
+            stampMs.ifPresent(ms -> heads.add(new Head(inflow, ms)));
+            // One that has been drained before that end has lost records.
+            return stampMs.isPresent() || inflow.trustedMs() > 0;
+        };
+        boolean knowsAll = true;
+        for (Inflow inflow : all) {
+            inflow.review(presentMs);
+            knowsAll &= findsHead.test(inflow);
+        }
+        if (knowsAll && heads.isEmpty()) {
+            return OptionalInt.empty();
+        }
+        int taken = 0;
+        while (knowsAll && taken < limit && !heads.isEmpty()) {
+            Inflow first = heads.remove().inflow();
+            taken += first.take(1, receiver);
+            knowsAll = findsHead.test(first);
+        }
+        return OptionalInt.of(taken);
+    }
+
+    /// Has each partition look for its next record, which shows whether it stands at a [Gap].
+    void survey() {
+        for (Inflow inflow : all) {
+            var _ = inflow.headStampMs();
+        }
+    }
+
+    /// Whether it has handed on all before these offsets of the first partitions.
+    boolean hasReached(List<Long> ends) {
+        return IntStream.range(0, ends.size()).allMatch(index -> all.get(index).position() >= ends.get(index));
+    }
+
     /// Whether a backlog has a record that [#takeWhileInOrder] stops short of.
     boolean hasOvertaken() {
         return all.stream().anyMatch(inflow -> inflow.overtakenMs() < Long.MAX_VALUE);
@@ -139,8 +191,7 @@ final class Merge implements AutoCloseable {
             long passedMs,
             LongUnaryOperator timeOf,
             Receiver receiver) {
-        Queue<Head> heads = new PriorityQueue<>(
-                comparingLong(Head::timeMs).thenComparingInt(head -> head.inflow.partition.index()));
+        Queue<Head> heads = new PriorityQueue<>(EARLIEST_FIRST);
         ToLongFunction<Inflow> findHead = inflow -> {
             OptionalLong stampMs = inflow.headStampMs();
             if (stampMs.isEmpty()) {

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /// @param late all that were late up to there, or null if none was
 /// @param waitingMs for each partition that brokers stamp, the time of its last copy, if that is after `timeMs`
 /// @param fenced whether a [FerryFence] stands in all of its home lanes
+/// @param gaps null if nothing is known of any
 public record Progress(
         Map<Integer, Long> offsets,
         long timeMs,
@@ -36,19 +37,36 @@ public record Progress(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Missed> earlier,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LateRecords late,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, Long> waitingMs,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean fenced) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean fenced,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Gaps gaps) {
     public static final Progress NONE = new Progress(Map.of(), 0, 0);
 
     public Progress {
         waitingMs = waitingMs == null || waitingMs.isEmpty() ? null : waitingMs;
+        gaps = Gaps.NONE.equals(gaps) ? null : gaps;
     }
 
     public Progress(Map<Integer, Long> offsets, long timeMs, long heardMs) {
-        this(offsets, timeMs, heardMs, null, 0, null, null, null, false);
+        this(offsets, timeMs, heardMs, null, 0, null, null, null, false, null);
     }
 
     public static Progress skipped(Skip skip, long presentMs) {
-        return new Progress(Map.of(), 0, 0, skip, presentMs, null, null, null, false);
+        return new Progress(Map.of(), 0, 0, skip, presentMs, null, null, null, false, null);
+    }
+
+    /// The operator's consent.
+    public static Progress accepting(List<Gap> accepted) {
+        return new Progress(Map.of(), 0, 0, null, 0, null, null, null, false, new Gaps(List.of(), accepted, 0));
+    }
+
+    public Gaps knownGaps() {
+        return requireNonNullElse(gaps, Gaps.NONE);
+    }
+
+    /// Those at which the bridge waits. An owner that had been replaced may have found others.
+    public Stream<Gap> openGaps() {
+        return knownGaps().found().stream()
+                .filter(gap -> !knownGaps().accepts(gap) && offsets.getOrDefault(gap.partition(), 0L) < gap.to());
     }
 
     /// All that it has found removed.
@@ -71,12 +89,22 @@ public record Progress(
     public Progress noFurtherThan(int partition, long offset) {
         Map<Integer, Long> left = new TreeMap<>(offsets);
         left.computeIfPresent(partition, (_, reached) -> Math.min(reached, offset));
-        return new Progress(left, timeMs, heardMs, skip, skippedMs, earlier, late, waitingMs, fenced);
+        return new Progress(
+                left,
+                timeMs,
+                heardMs,
+                skip,
+                skippedMs,
+                earlier,
+                late,
+                waitingMs,
+                fenced,
+                knownGaps().without(partition));
     }
 
     /// Goes back to earlier progress. The rollback that asks for this shuts out old ferries too.
     public Progress backTo(Progress then) {
-        return then.plus(new Progress(Map.of(), 0, 0, null, 0, null, null, null, fenced));
+        return then.plus(new Progress(Map.of(), 0, 0, null, 0, null, null, null, fenced, null));
     }
 
     public Progress plus(Progress other) {
@@ -95,7 +123,8 @@ public record Progress(
                 all.size() < 2 ? null : all.subList(0, all.size() - 1),
                 other.lateRecords().count() > lateRecords().count() ? other.late : late,
                 latestMs,
-                fenced || other.fenced);
+                fenced || other.fenced,
+                knownGaps().plus(other.knownGaps()));
     }
 
     /// For each partition, the offset before which every record has its copy. Each ferry reads all partitions for its

@@ -22,6 +22,7 @@ final class Scout implements AutoCloseable {
     private final int blockOffsets;
     private final ToLongFunction<LogRecord> stampOf;
     private final LongConsumer onStamp;
+    private final OutsideReader.Guide guide;
     /// Both their ends and their timestamps ascend.
     private final Deque<Block> blocks = new ArrayDeque<>();
 
@@ -30,7 +31,14 @@ final class Scout implements AutoCloseable {
     private long highestMs;
     private long overtakenMs = Long.MAX_VALUE;
 
-    Scout(Log log, Partition partition, int blockOffsets, ToLongFunction<LogRecord> stampOf, LongConsumer onStamp) {
+    Scout(
+            Log log,
+            Partition partition,
+            int blockOffsets,
+            ToLongFunction<LogRecord> stampOf,
+            LongConsumer onStamp,
+            OutsideReader.Guide guide) {
+        this.guide = guide;
         this.stampOf = stampOf;
         this.log = log;
         this.partition = partition;
@@ -49,7 +57,7 @@ final class Scout implements AutoCloseable {
             overtakenMs = Long.MAX_VALUE;
         }
         if (records == null) {
-            records = new SkippingReader(log, partition, Math.max(position, copied), null, _ -> {});
+            records = new OutsideReader(log, partition, Math.max(position, copied), null, guide);
         }
         int count = 0;
         for (LogRecord record; count < limit && (record = records.peek()) != null; records.advance(), count++) {

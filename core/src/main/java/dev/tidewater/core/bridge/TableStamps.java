@@ -26,8 +26,16 @@ public final class TableStamps {
         return partition.index() < own.size() ? own.get(partition.index()) : 0;
     }
 
-    /// The rows that are loaded first all get the job's first millisecond, and so go by their offsets. No later record
-    /// comes before them.
+    /// The rows before this offset are loaded first.
+    long loadedBefore() {
+        return loadedBefore;
+    }
+
+    long firstMs() {
+        return firstMs;
+    }
+
+    /// The rows that are loaded first all get the job's first millisecond. No later record comes before them.
     public long of(long offset, long stampMs, long delayMs) {
         if (offset < loadedBefore) {
             return firstMs;

@@ -9,6 +9,7 @@ import dev.tidewater.core.coordinator.cluster.StoredPlan;
 import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.coordinator.frontier.ExchangeBoard;
 import dev.tidewater.core.coordinator.lanes.FenceRepeater;
+import dev.tidewater.core.coordinator.lanes.GapConsent;
 import dev.tidewater.core.coordinator.lanes.ParkedBins;
 import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.coordinator.membership.Roster;
@@ -328,6 +329,11 @@ public final class Coordinator implements AutoCloseable {
 
     public Resizes resizes() {
         return leading().resizes();
+    }
+
+    /// The bridges and tables that wait since their topics lack records.
+    public GapConsent gaps() {
+        return leading().gaps();
     }
 
     /// The bins that stand at stuck inputs.

@@ -14,6 +14,7 @@ import dev.tidewater.core.coordinator.lanes.DueLanes;
 import dev.tidewater.core.coordinator.lanes.FenceRepeater;
 import dev.tidewater.core.coordinator.lanes.Fencer;
 import dev.tidewater.core.coordinator.lanes.FormatRaiser;
+import dev.tidewater.core.coordinator.lanes.GapConsent;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.lanes.ParkedBins;
 import dev.tidewater.core.coordinator.lanes.Rewiring;
@@ -573,6 +574,10 @@ public final class Leader {
 
     Resizes resizes() {
         return resizes;
+    }
+
+    GapConsent gaps() {
+        return new GapConsent(context.layout(), lanes.values(), context.board().tables);
     }
 
     ParkedBins parkedBins() {

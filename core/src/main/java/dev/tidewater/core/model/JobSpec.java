@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /// @param othersTopics the bridged topics that were another job's source or sink at its creation, by that job's record
 /// @param restoration null unless the job was started from a savepoint
 /// @param loadedBefore for each keyed table that is loaded first, where its partitions ended at the creation
+/// @param historyEnds the same for each bridged topic that the job did not take over; empty before the sixth format
 public record JobSpec(
         int lanes,
         int bins,
@@ -46,7 +47,10 @@ public record JobSpec(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Restoration restoration,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        Map<String, List<Long>> loadedBefore) {
+        Map<String, List<Long>> loadedBefore,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<String, List<Long>> historyEnds) {
     /// The `trialEvents` that 0.4.0 gave each job.
     public static final int TRIAL_EVENTS = 100_000;
 
@@ -70,6 +74,7 @@ public record JobSpec(
                 null,
                 List.of(),
                 null,
+                Map.of(),
                 Map.of());
     }
     /// For a new job.
@@ -124,7 +129,8 @@ public record JobSpec(
                 migration,
                 othersTopics,
                 restoration,
-                loadedBefore);
+                loadedBefore,
+                historyEnds);
     }
 
     public JobSpec after(Migration done) {
@@ -140,7 +146,8 @@ public record JobSpec(
                 done,
                 othersTopics,
                 restoration,
-                loadedBefore);
+                loadedBefore,
+                historyEnds);
     }
 
     public JobSpec withOthersTopics(List<String> topics) {
@@ -156,7 +163,8 @@ public record JobSpec(
                 migration,
                 topics,
                 restoration,
-                loadedBefore);
+                loadedBefore,
+                historyEnds);
     }
 
     public JobSpec loading(Map<String, List<Long>> ends) {
@@ -172,7 +180,31 @@ public record JobSpec(
                 migration,
                 othersTopics,
                 restoration,
+                ends,
+                historyEnds);
+    }
+
+    public JobSpec withHistoryEnds(Map<String, List<Long>> ends) {
+        return new JobSpec(
+                lanes,
+                bins,
+                exchangeLanes,
+                exchangeBins,
+                secret,
+                startOffsets,
+                format,
+                trialEvents,
+                migration,
+                othersTopics,
+                restoration,
+                loadedBefore,
                 ends);
+    }
+
+    /// A bridged partition's records before this offset are older than the job.
+    public long historyEnd(Partition partition) {
+        List<Long> ends = historyEnds.getOrDefault(partition.topic(), List.of());
+        return partition.index() < ends.size() ? ends.get(partition.index()) : 0;
     }
 
     public JobSpec restoredBy(Restoration start) {
@@ -192,7 +224,8 @@ public record JobSpec(
                 migration,
                 othersTopics,
                 start,
-                loadedBefore);
+                loadedBefore,
+                historyEnds);
     }
 
     /// The time of the job's lanes before their first records, unless its [Beginning] gives them another.

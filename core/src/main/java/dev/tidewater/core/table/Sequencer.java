@@ -115,7 +115,13 @@ public final class Sequencer {
         if (feeds.isEmpty() || !state.equals(basis)) {
             closeFeeds();
             basis = state;
-            layout.graph().tables().forEach(table -> feeds.add(new TableFeed(log, table, state, true)));
+            layout.graph()
+                    .tables()
+                    .forEach(table -> feeds.add(new TableFeed(
+                            log,
+                            table,
+                            state,
+                            !layout.spec().beginning().movedTables().contains(table.topic()))));
         }
         boolean worked = false;
         for (TableFeed feed : feeds) {

@@ -371,13 +371,25 @@ class FerryTest {
     }
 
     @Test
-    void itGoesOnPastWhatRetentionHasRemovedAndSaysSo() {
+    void itPassesWhatRetentionHasRemovedOnlyWithConsent() {
         write(1, "gone", OLD_MS);
         Copy kept = write(1, "kept", OLD_MS + 1);
         topics.starts.put(new Partition("in", 1), 1L);
+        run(10_000);
+        Gap gap = new Gap(Gap.Kind.DELETED, 1, 0, 1);
+        assertThat(ferry.progress().openGaps()).containsExactly(gap);
+        assertThat(copies()).isEmpty();
+        assertThat(laneMs()).isLessThan(OLD_MS);
+
+        ferry.onRecorded(Progress.accepting(List.of(gap)));
         run(1_000);
         assertThat(copies()).containsExactly(kept);
         assertThat(skips).containsExactly(new Skip(1, 0, 1));
+
+        write(1, "gone too", time.wallMs);
+        topics.starts.put(new Partition("in", 1), 3L);
+        run(1_000);
+        assertThat(ferry.progress().openGaps()).containsExactly(new Gap(Gap.Kind.DELETED, 1, 2, 3));
     }
 
     @ParameterizedTest

@@ -24,6 +24,7 @@ import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Migration;
@@ -62,6 +63,7 @@ class BridgeLaneTest {
     private final MemoryLog log = new MemoryLog(topics, SELF.id(), time);
     private StateBackend state = new WorkerRig.HeapState();
     private BridgeTime declared = Bridging.UNDECLARED.time();
+    private List<JobVersion> upgrades = List.of();
     private int raisedTo = Formats.NEWEST;
     private Layout layout;
     private Worker worker;
@@ -76,13 +78,26 @@ class BridgeLaneTest {
     @Test
     void aYoungJobNamesTheRemovedOffsetsOfEveryPartition() {
         topics.starts.putAll(Map.of(new Partition("in", 0), 3L, new Partition("in", 1), 5L));
-        start(Formats.NEWEST);
+        startUnder(SELF, specOf(Formats.NEWEST).withHistoryEnds(Map.of("in", List.of(10L, 10L))));
         assertThat(copies()).isEqualTo(12);
         assertThat(leader.heartbeats.getLast().problems())
                 .extracting(WorkerMessage.Problem::text)
                 .satisfiesExactly(
                         first -> assertThat(first).contains("offsets 0 to 2 of in-0 had been removed"),
                         second -> assertThat(second).contains("offsets 0 to 4 of in-1 had been removed"));
+    }
+
+    @Test
+    void recordsFromBeforeAnUpgradeKeepTheDeclarationOfTheirTime() {
+        long stampMs = time.wallMs;
+        upgrades = List.of(new JobVersion(2, "arrival", stampMs + 5_000));
+        time.wallMs += 20_000;
+        start(Formats.NEWEST);
+        assertThat(origins()).hasSize(20).allMatch(origin -> origin.hasOwnTime() && origin.timeMs() == stampMs);
+
+        log.appender(new Partition("in", 0)).append(TEXT, TEXT);
+        run();
+        assertThat(origins().getLast().timing()).isEqualTo(Origin.Timing.ARRIVAL);
     }
 
     @Test
@@ -200,13 +215,22 @@ class BridgeLaneTest {
     private void startUnder(Writer owner, JobSpec spec, LedgerRecord... later) {
         layout = new Layout(Flow.graphOf(new Bridged("job", declared), Map.of()), spec);
         worker = new Worker(
-                SELF, Site.UNKNOWN, true, layout, _ -> null, WorkerSettings.DEFAULT, log, state, leader, time);
+                SELF,
+                Site.UNKNOWN,
+                true,
+                layout,
+                _ -> Flow.graphOf(new Bridged("job", BridgeTime.arrival()), Map.of()),
+                WorkerSettings.DEFAULT,
+                log,
+                state,
+                leader,
+                time);
         record(new LedgerRecord.Term(1));
         record(new LedgerRecord.FormatRaised(raisedTo));
         record(new LedgerRecord.Assign(1, BIN, new Tenure(1, owner, 0), null));
         List.of(later).forEach(this::record);
         leader.messages.add(
-                new CoordinatorMessage.Directions(1, List.of(LANE), false, 0, 0, 0, null, null, null, null, null));
+                new CoordinatorMessage.Directions(1, List.of(LANE), false, 0, 0, 0, null, null, null, null, upgrades));
         run();
     }
 

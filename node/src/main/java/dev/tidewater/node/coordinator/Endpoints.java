@@ -104,6 +104,7 @@ final class Endpoints {
                 get("/api/losses", _ -> loop.view(Coordinator::losses)),
                 get("/api/losses/counts", _ -> loop.view(Coordinator::outputCounts)),
                 post("/api/losses/accept", this::acceptLosses, "keepState", "inputFrom", "giveUp", "after"),
+                post("/api/gaps/accept", this::acceptGap, "topic"),
                 post("/api/skip", this::skip, "ids"),
                 post("/api/skip/force", this::forceSkip, "ids", "keepState"),
                 post("/api/retry", this::retry, "ids", "limitMs"),
@@ -210,6 +211,12 @@ final class Endpoints {
         long after = request.find("after", Values::count).orElse(Long.MAX_VALUE);
         new ExtensionGuard(cluster).beforeAcceptance();
         return loop.command(leader -> leader.acceptLosses(recovery, after));
+    }
+
+    private Object acceptGap(Request request) {
+        String topic = request.need("topic", text -> text);
+        return loop.command(
+                leader -> CompletableFuture.completedFuture(leader.gaps().accept(topic)));
     }
 
     private Object setTimeBack() {

@@ -24,6 +24,7 @@ import dev.tidewater.node.config.Token;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.config.Values;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -125,7 +126,10 @@ public final class JobCreation {
                 graph.name(),
                 code.fingerprint(),
                 params,
-                layout.spec().withOthersTopics(othersTopics).loading(loadedEnds(graph, topics)),
+                layout.spec()
+                        .withOthersTopics(othersTopics)
+                        .loading(loadedEnds(graph, topics))
+                        .withHistoryEnds(endsOf(layout.spec().startOffsets().keySet(), topics)),
                 durability(config),
                 fencing,
                 created,
@@ -203,6 +207,12 @@ public final class JobCreation {
             throw new UserError(
                     "The start of the bridge of %s cannot be found: %s.".formatted(topic, e.getMessage()), e);
         }
+    }
+
+    static Map<String, List<Long>> endsOf(Collection<String> names, Topics topics) {
+        Map<String, List<Long>> ends = new TreeMap<>();
+        names.forEach(name -> ends.put(name, topics.endOffsets(name)));
+        return ends;
     }
 
     /// See [JobSpec#loadedBefore].

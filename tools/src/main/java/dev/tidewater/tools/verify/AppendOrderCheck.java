@@ -1,5 +1,6 @@
 package dev.tidewater.tools.verify;
 
+import dev.tidewater.api.graph.TableJoin;
 import dev.tidewater.core.log.Partition;
 import java.util.ArrayDeque;
 import java.util.NavigableSet;
@@ -8,8 +9,8 @@ import java.util.TreeSet;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
-/// Judges the times of one lane's copies from a partition that brokers stamp, in a job that declares nothing. The rule
-/// is that of "Brokers' timestamps" in `docs/bridges.md`.
+/// Judges the times of one lane's copies from a partition that brokers stamp, in a table or with no declaration.
+/// The rule is that of "Brokers' timestamps" in `docs/bridges.md`.
 ///
 /// No log says when the bridge read a record. So where it may or may not have been in the future then, both outcomes
 /// pass, and "the time of the record before" is a set. The partition is read only where a timestamp is out of order.
@@ -48,9 +49,16 @@ final class AppendOrderCheck implements AutoCloseable {
     /// A bridge that starts again reads records a second time, and may then judge their timestamps otherwise.
     private long repeatedMs;
 
+    /// Null unless the topic is a keyed table's, whose changes have a delay and never step back.
+    private final @Nullable TableJoin table;
+
     AppendOrderCheck(Scope scope, Partition partition) {
         this.scope = scope;
         this.partition = partition;
+        this.table = TableJoin.in(scope.layout().graph()).stream()
+                .filter(join -> join.topic().equals(partition.topic()))
+                .findAny()
+                .orElse(null);
         last = new Copy(scope.layout().spec().startOffset(partition) - 1, 0, 0, 0);
     }
 
@@ -70,7 +78,7 @@ final class AppendOrderCheck implements AutoCloseable {
     /// Whether a record's first copy counts when it should.
     boolean allows(Copy copy, Notes.Stray original) {
         long stampMs = original.timeMs();
-        if (copy.timeMs() == stampMs && stampMs >= original.highestMs()) {
+        if (table == null && copy.timeMs() == stampMs && stampMs >= original.highestMs()) {
             return true;
         }
         if (last.isAhead() && stampMs < last.timeMs() - MOST_BACK_MS) {
@@ -102,12 +110,13 @@ final class AppendOrderCheck implements AutoCloseable {
     }
 
     /// Turns the times that a record may have into those of the next, which was read between two copies.
-    private static void step(NavigableSet<Long> times, long stampMs, Copy earlier, Copy later) {
+    private void step(NavigableSet<Long> times, long timestampMs, Copy earlier, Copy later) {
+        long stampMs = timestampMs + (table == null ? 0 : table.delayMs());
         boolean mayKeepStamp = times.first() <= later.countsAtMs(stampMs)
-                || (times.last() > stampMs + MOST_BACK_MS && stampMs > earlier.passedMs());
+                || (table == null && times.last() > stampMs + MOST_BACK_MS && stampMs > earlier.passedMs());
         if (!earlier.mayFindAhead(stampMs)) {
             times.headSet(stampMs, true).clear();
-            if (stampMs > later.passedMs()) {
+            if (table == null && stampMs > later.passedMs()) {
                 times.tailSet(stampMs + MOST_BACK_MS, false).clear();
             }
         }

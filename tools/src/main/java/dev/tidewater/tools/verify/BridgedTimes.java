@@ -21,6 +21,7 @@ final class BridgedTimes {
     private final Set<BridgeTime> declared = new HashSet<>();
 
     private final Set<Long> delaysMs = new HashSet<>();
+    private boolean isTable;
     private boolean hasDeclaredVersion;
     private boolean hasUndeclaredVersion;
     private long latestMs;
@@ -36,6 +37,7 @@ final class BridgedTimes {
 
     void onVersion(Graph graph) {
         Bridging bridging = ((Node.Source) graph.rootOfStage(home.index())).bridging();
+        isTable = bridging.isTable();
         declared.add(bridging.time());
         delaysMs.add(bridging.delayMs());
         hasDeclaredVersion |= bridging.declaredTime() != null;
@@ -75,6 +77,9 @@ final class BridgedTimes {
         boolean hasOwnTime = delaysMs.stream()
                 .anyMatch(delayMs ->
                         matches(copy.timeMs(), stamps.of(original.offset(), original.timeMs(), delayMs), laneStampMs));
+        if (isTable && original.highestMs() != 0) {
+            return hasOwnTime || order.allows(copy, original);
+        }
         if (!hasUndeclaredVersion || original.highestMs() == 0 || (hasDeclaredVersion && hasOwnTime)) {
             return hasOwnTime;
         }

@@ -1,6 +1,8 @@
 package dev.tidewater.core.coordinator.lanes;
 
 import dev.tidewater.api.guard.InputId;
+import dev.tidewater.core.bridge.Gap;
+import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
@@ -280,6 +282,11 @@ public final class Lane {
 
     void skip(InputId input, boolean force) {
         decide(new LedgerRecord.Skip(term, input, force));
+    }
+
+    void accept(List<Gap> gaps) {
+        decide(new LedgerRecord.Bridged(
+                Progress.accepting(gaps), ledger().rewinds().rollbackNumber()));
     }
 
     void retry(InputId input, long limitMs) {

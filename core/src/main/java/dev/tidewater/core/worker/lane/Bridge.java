@@ -1,5 +1,6 @@
 package dev.tidewater.core.worker.lane;
 
+import dev.tidewater.api.BridgeTime;
 import dev.tidewater.api.graph.Bridging;
 import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.api.graph.Graph;
@@ -14,6 +15,7 @@ import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.worker.context.ControlAppender;
@@ -34,6 +36,9 @@ final class Bridge implements AutoCloseable {
 
     /// A lane that hears of an upgrade late runs the version before for longer, and may still need its envelopes.
     private static final long LATE_NEWS_MS = 600_000;
+
+    /// How often progress is recorded while the next declaration waits for that.
+    private static final long HELD_MARK_MS = 50;
 
     /// Progress that becomes true once the barrier has passed.
     private record Saving(Progress progress, AckBarrier sent) {}
@@ -114,8 +119,9 @@ final class Bridge implements AutoCloseable {
             savedMs = nowMs;
         }
         ferry.onOwnClock(context.clock().wallMs());
+        ferry.onRecorded(ledger.bridged());
         int taken = 0;
-        Bridging declared = settlesEnvelopes(ferry) ? declared() : null;
+        Bridging declared = settlesEnvelopes(ferry) ? declared(ferry) : null;
         if (!Objects.equals(declared, lastDeclared)) {
             lastDeclared = declared;
             gap = null;
@@ -130,7 +136,9 @@ final class Bridge implements AutoCloseable {
         }
         holding.countEvents(taken);
         holding.countItems(taken);
-        if (saving == null && nowMs - savedMs >= context.settings().markMs()) {
+        if (saving == null
+                && nowMs - savedMs
+                        >= (ferry.isHeld() ? HELD_MARK_MS : context.settings().markMs())) {
             savedMs = nowMs;
             saving = new Saving(ferry.progress(), outlet.barrier());
         }
@@ -167,17 +175,46 @@ final class Bridge implements AutoCloseable {
                 version, Bridging.sourceOf(version.nodes(), topic).id());
     }
 
-    /// What the version that has begun by the clock declares, or null while that is being loaded.
-    private @Nullable Bridging declared() {
-        Graph graph = context.layout().graph();
-        for (JobVersion version : upgrades.reversed()) {
-            // One that has yet to begin is asked for too, so that it is there in time.
-            Graph found = context.versions().find(version);
-            if (version.fromMs() <= context.presentMs()) {
-                graph = found;
-                break;
+    /// What the job declares, or null while a version is being loaded. That goes by the clock, except that own
+    /// timestamps stay in force, and hold the ferry, until its time has reached the next version's. The ledger has
+    /// to show that, so that no successor goes back to them.
+    private @Nullable Bridging declared(Ferry running) {
+        int begun = 0;
+        int reached = 0;
+        for (JobVersion version : upgrades) {
+            if (version.fromMs() > context.presentMs()) {
+                var _ = context.versions().find(version); // So that it is there in time.
+            } else {
+                begun++;
+                reached += version.fromMs() <= ledger.bridged().timeMs() + 1 ? 1 : 0;
             }
         }
+        running.holdBefore(Long.MAX_VALUE);
+        Bridging latest = declaredAfter(begun);
+        for (int count = reached; latest != null && count < begun; count++) {
+            Bridging earlier = declaredAfter(count);
+            Bridging next = declaredAfter(count + 1);
+            if (earlier == null || next == null) {
+                return null;
+            }
+            if (keepsOwnTime(earlier) && !earlier.time().equals(next.time())) {
+                running.holdBefore(upgrades.get(count).fromMs());
+                return new Bridging(earlier.declaredTime(), latest.foreignCopies(), earlier.table(), earlier.start());
+            }
+        }
+        return latest;
+    }
+
+    /// A job from before bridges declared their time may be waiting for its first declaration.
+    private boolean keepsOwnTime(Bridging bridging) {
+        return bridging.time() instanceof BridgeTime.OwnTimestamps
+                && (bridging.declaredTime() != null || context.layout().spec().format() >= Formats.FIFTH);
+    }
+
+    private @Nullable Bridging declaredAfter(int upgradeCount) {
+        Graph graph = upgradeCount == 0
+                ? context.layout().graph()
+                : context.versions().find(upgrades.get(upgradeCount - 1));
         return graph == null
                 ? null
                 : Bridging.of(graph, context.layout().stage(lane.stage()).topic());

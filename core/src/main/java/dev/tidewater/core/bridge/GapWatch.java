@@ -1,0 +1,116 @@
+package dev.tidewater.core.bridge;
+
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.Stage;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/// Decides which [Gap]s a ferry's readers may pass, and keeps the others until the operator has accepted them.
+final class GapWatch {
+    private static final long LEVEL_CHECK_MS = 10_000;
+
+    private record LevelCheck(long askedMs, CompletableFuture<List<Long>> ends) {}
+
+    private final Log log;
+    private final Stage bridge;
+    private final boolean isTable;
+    private final Consumer<Skip> onSkip;
+    private final Set<Gap> open = new TreeSet<>(Gap.BY_PLACE);
+    private Gaps recorded;
+    private long levelMs;
+    private long presentMs;
+    private @Nullable LevelCheck check;
+
+    /// @param startMs the time of the savepoint that the job began with, or 0
+    GapWatch(Log log, Stage bridge, boolean isTable, Progress start, long startMs, Consumer<Skip> onSkip) {
+        this.log = log;
+        this.bridge = bridge;
+        this.isTable = isTable;
+        this.onSkip = onSkip;
+        this.recorded = start.knownGaps();
+        this.levelMs = recorded.levelMs() > 0 ? recorded.levelMs() : Math.max(start.heardMs(), startMs);
+    }
+
+    /// @param historyEnd what goes missing before this offset needs no consent
+    OutsideReader.Guide guide(long historyEnd) {
+        return new OutsideReader.Guide() {
+            @Override
+            public boolean passes(Gap gap) {
+                if (gap.to() > historyEnd && !recorded.accepts(gap)) {
+                    open.add(gap);
+                    return false;
+                }
+                if (gap.kind() == Gap.Kind.DELETED) {
+                    onSkip.accept(new Skip(gap.partition(), gap.from(), gap.to()));
+                }
+                return true;
+            }
+
+            @Override
+            public long mindsTombstonesFrom() {
+                return isTable ? historyEnd : Long.MAX_VALUE;
+            }
+
+            @Override
+            public long unreadMs() {
+                return presentMs - levelMs;
+            }
+        };
+    }
+
+    void onRecorded(Gaps gaps) {
+        recorded = gaps;
+        if (isWaiting()) {
+            open.removeIf(gaps::accepts);
+        }
+    }
+
+    void beginTurn(long nowMs, Merge merge) {
+        presentMs = nowMs;
+        if (levelMs <= 0) {
+            levelMs = presentMs;
+        }
+        if (isTable
+                && (check == null || (Math.abs(presentMs - check.askedMs) >= LEVEL_CHECK_MS && isOver(check, merge)))) {
+            List<Partition> partitions =
+                    merge.positions().keySet().stream().map(bridge::partition).toList();
+            check = partitions.isEmpty() ? null : new LevelCheck(presentMs, log.endOffsets(partitions));
+        }
+    }
+
+    private boolean isOver(LevelCheck last, Merge merge) {
+        if (last.ends.state() != Future.State.SUCCESS || !merge.hasReached(last.ends.resultNow())) {
+            return last.ends.isCompletedExceptionally();
+        }
+        levelMs = last.askedMs;
+        return true;
+    }
+
+    boolean isWaiting() {
+        return !open.isEmpty();
+    }
+
+    /// What is to be recorded.
+    Gaps gaps() {
+        return new Gaps(List.copyOf(open), List.of(), isTable ? levelMs : 0);
+    }
+
+    Optional<String> notice() {
+        String topic = bridge.topic();
+        return isWaiting()
+                ? Optional.of("the bridge of %s waits, since %s. To go on without them, give `tidewater accept-gap %s`"
+                        .formatted(
+                                topic,
+                                open.stream().map(gap -> gap.text(topic)).collect(Collectors.joining(", and ")),
+                                topic))
+                : Optional.empty();
+    }
+}
