@@ -1,9 +1,32 @@
-# lanes-2: partitions that are added to a source by hand
+# lanes-2 and J-16: partitions that are added to a source by hand
 
-- **What happens.** Each node asks for its topics' descriptions at least every 5 s. Once it sees more partitions than the job recorded, it reads that topic no more, and `status` says why.
-- **The gap.** A producer that learns of a new partition first can write there while the job still answers. Those answers lack its records. We know that from the code, and have not provoked it.
-- **Why it stays.** To close it, a source would have to get a fresh description before each step of time, as a bridge with its own timestamps does. That adds a round trip to every event, and a broker's description can itself be behind.
-- **The way on.** `savepoint offline` used to refuse such a topic, which stranded the state even of a job that was down at the time. It now accepts it, but still demands that all input in the old partitions was answered.
-  Under load that will not hold, and no command cuts the job at the time where it stopped.
-- **Runs.** The scene `meddled` of `experiments/resizes` first gave four sinks more partitions, killed all nodes and added lanes. All 238,981 outputs were right.
-  It then gave the idle source more partitions, and sent 100 records to a new one. The job stopped, and after an offline savepoint and a restore all 5,100 keys went on rightly.
+It was known from reading the code, and the outside check of promises then showed it in four of four runs: 3 to 173 answers lacked acknowledged earlier input of their keys.
+A node learns of new partitions within 5 s, and a producer may use them sooner. The job then stopped with no way on under load, and a savepoint waited for ever (J-16).
+
+The cause was that `Routes` made the growth a permanent gap in the whole topic. The leader saw no loss, so nothing failed the savepoint, and no lane could replay.
+
+## The fix
+
+The first wrong answers cannot be prevented, so they are abandoned, as after a loss.
+
+1. A grown source stays readable. Workers halt its lanes, and the leader records a `Sighting` that halts all lanes and fails any savepoint. No savepoint is sealed before the partitions have been counted again.
+2. `accept-loss` picks a time (`Growth`): the first stamp in a new partition, or 5 s before the sighting if that is earlier, in case a broker's clock is wrong. It goes back to a point whose checkpoints and seal precede that.
+3. The time is the `Stop` of each lane's `Rollback`. The lane's ledger turns it into a pause, and replaces that only by a final savepoint at the same time. So no new leader, cancellation or further loss lets a lane pass it.
+4. The operator takes that savepoint and restores it. A restore reads new partitions from their start.
+
+The ferries go on past the stop, so the savepoint takes the bridges' offsets from the point. No seals are taken meanwhile, which keeps that point for a further loss.
+
+It costs some seconds of abandoned output, and the pause of a restore. Each savepoint waits for one more description of its sources.
+
+| Option | Why not |
+|---|---|
+| Ask for the partitions before each step of time | It adds a round trip to every event, and a broker's description can itself be stale. |
+| Add lanes in place | It renumbers the ledger's partitions, and moves keys between bins. |
+| Give `accept-loss` a folder, and order the savepoint with the rollback | A savepoint that fails or is cancelled would let the lanes go on. The stop has to exist by itself anyway. |
+
+## What is left
+
+- `--keep-state` is refused, so a job with no whole point from before that time needs an earlier savepoint.
+- A savepoint needs all lanes in one version. The stop is moved to before an upgrade that was due within 10 s of it. If a lane began the version later still, and after the stop, the savepoint fails.
+
+`GrownSourceTest` shows it in the simulator, and `going-back/resized RELEASE wait:10 grow:4 back restore:4 check` on a real cluster.

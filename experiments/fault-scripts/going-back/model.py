@@ -17,6 +17,16 @@ def header(record):
                 return varints
 
 
+def incarnation(record):
+    """It follows the digest, and is 0 if the header ends there."""
+    data, at = dict(record.headers())["tw"], 1
+    for _ in range(5):
+        while data[at] >= 128:
+            at += 1
+        at += 1
+    return sum((byte & 127) << 7 * index for index, byte in enumerate(data[at + 4:]))
+
+
 def judge(sink, texts, needed, allowed, given_up=()):
     """`needed` has the keys of the inputs that must count once, and `allowed` of those that may. Returns their answers.
 

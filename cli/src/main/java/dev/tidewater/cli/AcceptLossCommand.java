@@ -20,7 +20,8 @@ import picocli.CommandLine.Option;
             "The whole job goes back to the newest restore point from before the loss, and computes all later results"
                     + " again from the input that is left. Output that is still right is not repeated. The command"
                     + " lists the output that may be abandoned.",
-            "With no such log, it does the same for bins that have stopped because a replay differs from what was sent."
+            "With no such log, it does the same for bins that have stopped because a replay differs from what was sent.",
+            "If a source has been given more partitions, the job goes back to before their first record, and stays there for a final savepoint."
         })
 final class AcceptLossCommand extends ClusterAction {
     @Option(names = "--yes", description = "Accepts every loss that has been found. It cannot be undone.")
@@ -187,7 +188,12 @@ final class AcceptLossCommand extends ClusterAction {
     /// @throws UserError if a loss is open even after an acceptance
     static String conclusion(List<Loss> losses, boolean hasAccepted) {
         if (losses.stream().allMatch(loss -> loss.acceptedMs() != null)) {
-            return "Every loss has been accepted, and stops no bin.";
+            return losses.stream()
+                    .flatMap(loss -> Stream.ofNullable(loss.outcome()))
+                    .flatMap(outcome -> Stream.ofNullable(outcome.stopMs()))
+                    .min(Long::compare)
+                    .map(stopMs -> "Every loss has been accepted, but " + Outcome.adviceAt(stopMs) + ".")
+                    .orElse("Every loss has been accepted, and stops no bin.");
         }
         if (hasAccepted) {
             throw new UserError("More losses were found meanwhile, and their bins are still stopped."

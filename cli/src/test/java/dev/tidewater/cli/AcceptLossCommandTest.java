@@ -35,7 +35,8 @@ class AcceptLossCommandTest {
                 List.of(new Partition("alerts", 1)),
                 List.of(),
                 List.of(new Partition("between", 2)),
-                List.of(new Outcome.Unreplaced("sums", 1_000, 2_000)));
+                List.of(new Outcome.Unreplaced("sums", 1_000, 2_000)),
+                null);
 
         assertThat(AcceptLossCommand.account(outcome))
                 .containsPattern("totals +3 +40 +49")
@@ -58,8 +59,8 @@ class AcceptLossCommandTest {
     }
 
     private static Loss accepted(long atMs, Partition sink, Offsets abandoned, List<Partition> gaps) {
-        Outcome outcome =
-                new Outcome(1L, List.of(new Outcome.Sent(sink, abandoned)), gaps, List.of(), List.of(), List.of());
+        Outcome outcome = new Outcome(
+                1L, List.of(new Outcome.Sent(sink, abandoned)), gaps, List.of(), List.of(), List.of(), null);
         return new Loss("in", 0, 1, atMs, atMs, "lost", outcome);
     }
 }

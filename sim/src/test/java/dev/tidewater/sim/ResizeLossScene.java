@@ -11,14 +11,18 @@ import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.losses.Recovery;
+import dev.tidewater.core.coordinator.view.OutputCount;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Restoration;
 import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.core.resize.Sizes;
+import dev.tidewater.core.savepoint.SavepointRun;
+import dev.tidewater.core.savepoint.Succession;
 import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Node;
@@ -33,6 +37,8 @@ import dev.tidewater.sim.workload.Counting;
 import dev.tidewater.sim.workload.Editions;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Scheduler;
+import dev.tidewater.state.savepoint.Savepoint;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -77,6 +83,11 @@ final class ResizeLossScene implements AutoCloseable {
     private final Counting workload;
     private final World first;
     private final Map<String, Long> inputFrom = new TreeMap<>();
+    private final List<Outcome> outcomes = new ArrayList<>();
+
+    /// The last counts of the jobs that have been replaced.
+    private final List<OutputCount> keptCounts = new ArrayList<>();
+
     private boolean isQuiet;
     private Cluster former;
     private @Nullable Resizer resizer;
@@ -144,6 +155,60 @@ final class ResizeLossScene implements AutoCloseable {
         awaitTakeover();
     }
 
+    /// Gives the source two more partitions, and the producers a second's start on the job's nodes.
+    void addPartitions() {
+        int count = first.brokers().partitions("in").size() + 2;
+        first.brokers().addPartitions("in", count, SECOND);
+        workload.spreadOver(count);
+    }
+
+    /// Returns the refusal, if there is one.
+    Optional<String> beginSavepoint(String url, boolean isFinal) {
+        return ask(leader -> leader.savepoints().take(url, isFinal, 0));
+    }
+
+    SavepointRun awaitSavepoint() {
+        await(() -> job().leader() != null && lastSavepoint().state().isOver());
+        return lastSavepoint();
+    }
+
+    SavepointRun lastSavepoint() {
+        return requireNonNull(job().leader()).savepoints().view().runs().getLast();
+    }
+
+    /// Replaces the job by one from its final savepoint, with at least a lane for each of the source's partitions.
+    void replace() throws IOException {
+        assertThat(beginSavepoint("final", true)).isEmpty();
+        assertThat(awaitSavepoint()).returns(SavepointRun.State.WHOLE, SavepointRun::state);
+        passMs(8_000);
+        keptCounts.addAll(requireNonNull(job().leader()).outputCounts());
+        job().nodes().forEach(Node::kill);
+
+        Savepoint savepoint = Savepoint.open(job().archive().at("final"));
+        Set<String> shared = new HashSet<>(SINKS);
+        shared.addAll(List.of("in", "outside", "counting.rejects"));
+        Succession succession = savepoint.succession(job().recorded().spec(), shared);
+        int lanes = first.brokers().partitions("in").size();
+        List<Long> bridged = succession
+                .startIn("outside", first.brokers().partitions("outside").size())
+                .orElseThrow();
+        Restoration start = new Restoration(
+                "",
+                savepoint.id(),
+                savepoint.job().timeMs(),
+                Restoration.FirstState.NONE,
+                9,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                Restoration.Inheritance.NONE);
+        JobSpec spec = new JobSpec(lanes, 2 * lanes, 1, 3, "another", Map.of("outside", bridged)).restoredBy(start);
+        former = new Cluster(first.restored(new Layout(first.layout().graph(), spec), savepoint, succession));
+        resizer = null;
+        clusters.add(former);
+    }
+
     /// Where each partition ends.
     Map<Partition, Long> backUp() {
         Map<Partition, Long> ends = new HashMap<>();
@@ -189,6 +254,9 @@ final class ResizeLossScene implements AutoCloseable {
     Optional<String> accept(Recovery recovery) {
         Optional<String> refusal = ask(leader -> leader.acceptLosses(recovery));
         refusal.ifPresent(why -> assertThat(logbook().begun()).as(why).isNull());
+        if (refusal.isEmpty()) {
+            outcomes.add(requireNonNull(logbook().accepted().getLast().outcome()));
+        }
         return refusal;
     }
 
@@ -203,9 +271,7 @@ final class ResizeLossScene implements AutoCloseable {
 
     /// Those of all acceptances in one. It has a point only if none of them has kept state.
     Outcome outcome() {
-        List<Outcome> all = logbook().accepted().stream()
-                .map(accepted -> requireNonNull(accepted.outcome()))
-                .toList();
+        List<Outcome> all = outcomes;
         return new Outcome(
                 all.stream().anyMatch(each -> each.pointMs() == null)
                         ? null
@@ -214,14 +280,15 @@ final class ResizeLossScene implements AutoCloseable {
                 joined(all, Outcome::gaps),
                 joined(all, Outcome::expired),
                 joined(all, Outcome::givenUp),
-                joined(all, Outcome::unreplaced));
+                joined(all, Outcome::unreplaced),
+                null);
     }
 
     private static <T> List<T> joined(List<Outcome> outcomes, Function<Outcome, List<T>> part) {
         return outcomes.stream().map(part).flatMap(List::stream).toList();
     }
 
-    private Optional<String> ask(Function<Coordinator, CompletableFuture<?>> command) {
+    Optional<String> ask(Function<Coordinator, CompletableFuture<?>> command) {
         for (int tries = 0; tries < 50; tries++) {
             CompletableFuture<Object> answer = new CompletableFuture<>();
             await(() -> job().leader() != null);
@@ -255,7 +322,11 @@ final class ResizeLossScene implements AutoCloseable {
         Set<Counting.Input> survivors = workload.survivors(first.brokers());
         workload.askForState(first);
         passMs(10_000);
-        Standing standing = new Standing(requireNonNull(job().leader()).outputCounts(), first.brokers());
+        List<OutputCount> counts = new ArrayList<>(keptCounts);
+        if (!logbook().accepted().isEmpty()) {
+            counts.addAll(requireNonNull(job().leader()).outputCounts());
+        }
+        Standing standing = new Standing(counts, first.brokers());
         for (String sink : SINKS) {
             if (outcome().givenUp().stream().noneMatch(partition -> feeds(partition, sink))) {
                 Set<Counting.Input> due = survivors.stream()
@@ -287,6 +358,12 @@ final class ResizeLossScene implements AutoCloseable {
         assertThat(numbersOf(due, Set.copyOf(counted)))
                 .as("missing behind %s, with %s", sink, problems())
                 .isEmpty();
+        if (outcome().pointMs() != null && sink.equals("counted")) {
+            state.forEach((key, inputs) -> assertThat(inputs)
+                    .as("the order of %s", key)
+                    .map(Counting.Input::number)
+                    .isSorted());
+        }
         if (outcome().pointMs() != null) {
             assertThat(numbersOf(Set.copyOf(counted), due))
                     .as("lost, but counted behind %s", sink)
@@ -351,14 +428,14 @@ final class ResizeLossScene implements AutoCloseable {
         return new Logbook(job().world().logbook().entries());
     }
 
-    private String problems() {
+    String problems() {
         Coordinator leader = job().leader();
         return leader == null
                 ? "no leader"
                 : leader.status().problems() + " in " + leader.resizes().view();
     }
 
-    private void await(BooleanSupplier isDone) {
+    void await(BooleanSupplier isDone) {
         for (long endNs = scheduler.nowNs() + 100 * SECOND; !isDone.getAsBoolean(); passMs(20)) {
             assertThat(scheduler.nowNs()).as(this::problems).isLessThan(endNs);
         }

@@ -127,10 +127,11 @@ public record Footing(
             Rollback.@Nullable Ceiling ceiling,
             List<Rollback.Unsent> unsent,
             @Nullable Kept kept,
-            Rollback.@Nullable Announcement announced) {
+            Rollback.@Nullable Announcement announced,
+            Rollback.@Nullable Stop stop) {
         int last = generation + FORGOTTEN_GENERATIONS;
         Rollback rollback =
-                new Rollback(number, last, passed, doubted, doubtedThroughMs, ceiling, unsent, kept, announced);
+                new Rollback(number, last, passed, doubted, doubtedThroughMs, ceiling, unsent, kept, announced, stop);
         return new Footing(last, starts, writers, rewinds.plus(rollback), bridged, rejections.withoutKeyIds());
     }
 

@@ -272,8 +272,7 @@ public final class LaneLedger {
                         ? Verdict.IGNORED
                         : notedIf(decides(by, known.bin()), () -> stuck.onExamined(known, found));
             }
-            case LedgerRecord.SaveOrdered(long by, SaveOrder order) ->
-                notedIf(by == term, () -> saving = order == null ? null : Saving.begin(order, all(), saving));
+            case LedgerRecord.SaveOrdered(long by, SaveOrder order) -> notedIf(by == term, () -> order(order));
             case LedgerRecord.TookOver(long by, Takeover agreed) ->
                 notedIf(by == term && awaitsTakeover(), () -> takeOver(agreed));
             case LedgerRecord.Saved saved -> onSaved(saved);
@@ -282,6 +281,14 @@ public final class LaneLedger {
                 changeSaving(unsaved.order(), now -> now.isHinderedBy(unsaved) ? now.failed(unsaved) : now);
             case Summary _ -> Verdict.NOTED;
         };
+    }
+
+    /// Nothing takes a lane past the stop of its rollback.
+    private void order(@Nullable SaveOrder asked) {
+        Rollback.Stop stop = rewinds.stop();
+        SaveOrder order =
+                stop == null || (asked != null && stop.allows(asked.stops(), asked.timeMs())) ? asked : stop.pause();
+        saving = order == null ? null : Saving.begin(order, all(), saving);
     }
 
     private void takeOver(Takeover agreed) {
@@ -591,7 +598,10 @@ public final class LaneLedger {
         format = Math.max(format, resumed.format());
         boolean waives = format >= Formats.FOURTH && !resumed.losses().stream().allMatch(Sighting::hasGoneBack);
         waivedBefore = waives ? fenceOffsets : null;
-        if (saving != null) {
+        if (rewinds.stop() != null) {
+            saving = null;
+            order(null);
+        } else if (saving != null) {
             saving = saving.failed(
                     new LedgerRecord.Unsaved(saving.order().id(), BinSet.EMPTY, "a loss has been accepted", true));
         }

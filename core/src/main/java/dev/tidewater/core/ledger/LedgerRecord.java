@@ -280,7 +280,7 @@ public sealed interface LedgerRecord {
         @Override
         public int format() {
             if (footing.rewinds().lastRollback() != null) {
-                return Formats.FIFTH;
+                return footing.rewinds().stop() == null ? Formats.FIFTH : Formats.SIXTH;
             }
             boolean hasNewRewinds = footing.rewinds().all().stream()
                     .anyMatch(rewind -> rewind.partition() == Rewinds.Rewind.NO_PARTITION || rewind.passedTo() != 0);

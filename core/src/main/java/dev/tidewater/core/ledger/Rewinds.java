@@ -65,6 +65,11 @@ public record Rewinds(
         return rollbacks.isEmpty() ? null : rollbacks.getLast();
     }
 
+    /// Null unless the last rollback has one.
+    public Rollback.@Nullable Stop stop() {
+        return rollbacks.isEmpty() ? null : rollbacks.getLast().stop();
+    }
+
     /// That of the last rollback, or 0.
     public int rollbackNumber() {
         return rollbacks.isEmpty() ? 0 : rollbacks.getLast().number();

@@ -3,9 +3,11 @@ package dev.tidewater.core.ledger;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.savepoint.SaveOrder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /// @param unsent for each lane of the exchanges that this lane sends to
 /// @param kept null unless the operator kept the job's state
 /// @param announced null unless the lane may have lost the records of versions
+/// @param stop null unless the job can only be replaced, since a source has gained partitions. That needs format 6.
 public record Rollback(
         int number,
         int generation,
@@ -34,7 +37,24 @@ public record Rollback(
         List<Unsent> unsent,
 
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Kept kept,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Announcement announced) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Announcement announced,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Stop stop) {
+    /// The time at which all lanes stay for a final savepoint, with what that has to know of the bridges.
+    ///
+    /// @param copied how far the lane had copied at some earlier moment, if it is a bridge's
+    /// @param end an offset that the lane had not passed by that moment
+    public record Stop(long timeMs, Progress copied, long end) {
+        /// What the lane does while no savepoint is being taken. No resize has a pause with a higher id, and so none
+        /// lifts it.
+        SaveOrder pause() {
+            return new SaveOrder(Long.MAX_VALUE, timeMs, SaveOrder.RESIZE, true);
+        }
+
+        /// Whether a savepoint keeps the lane at this time.
+        public boolean allows(boolean isFinal, long savedMs) {
+            return isFinal && savedMs == timeMs;
+        }
+    }
 
     /// The lane is read as if these versions' records lay just before an offset.
     public record Announcement(long offset, List<JobVersion> versions) {}
@@ -66,6 +86,7 @@ public record Rollback(
                 ceiling == null ? null : new Ceiling(ceiling.timeMs(), Math.min(ceiling.beforeOffset(), offset)),
                 unsent,
                 kept,
-                announced);
+                announced,
+                stop);
     }
 }

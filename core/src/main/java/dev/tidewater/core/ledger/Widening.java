@@ -146,7 +146,8 @@ public record Widening(Stage stage) {
                 kept == null
                         ? null
                         : new Kept(each(kept.starts(), this::of), kept.copiesTo(), kept.newFromMs(), kept.sent()),
-                old.announced());
+                old.announced(),
+                old.stop());
     }
 
     List<Long> offsets(List<Long> old) {

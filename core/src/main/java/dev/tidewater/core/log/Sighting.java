@@ -12,38 +12,50 @@ import org.jspecify.annotations.Nullable;
 ///     they
 ///     had sent. That needs format 4.
 /// @param ceilingMs null unless they do so because an operator has set their time back to this. That needs format 5.
+/// @param added whether nothing is lost, but the partition is the first that was added to a source. That needs format
+/// 6.
 public record Sighting(
         Partition partition,
         Landmark landmark,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean expired,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BinSet diverged,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long ceilingMs) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long ceilingMs,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean added) {
     public Sighting(Partition partition, Landmark landmark) {
-        this(partition, landmark, false, null, null);
+        this(partition, landmark, false, null, null, false);
     }
 
     /// Of a sink whose records before this offset are gone.
     public static Sighting expiredBefore(Partition sink, long start) {
-        return new Sighting(sink, Landmark.reached(start - 1), true, null, null);
+        return new Sighting(sink, Landmark.reached(start - 1), true, null, null, false);
     }
 
     /// Of a lane's input, for bins that can go on only from their checkpoints, which are at this offset or later.
     public static Sighting divergedFrom(Partition input, long offset, BinSet bins) {
-        return new Sighting(input, Landmark.reached(offset), false, bins, null);
+        return new Sighting(input, Landmark.reached(offset), false, bins, null, false);
     }
 
     /// Of a lane's input, whose stamps from this offset on have taken all of its bins past the present time.
     public static Sighting leaptFrom(Partition input, long offset, BinSet bins, long presentMs) {
-        return new Sighting(input, Landmark.reached(offset), false, bins, presentMs);
+        return new Sighting(input, Landmark.reached(offset), false, bins, presentMs, false);
+    }
+
+    /// Of a source's first partition for which the job has no lane.
+    public static Sighting added(Partition first) {
+        return new Sighting(first, Landmark.reached(0), false, null, null, true);
     }
 
     /// Whether the landmark itself was found missing.
     public boolean hasGoneBack() {
-        return !expired && diverged == null;
+        return !expired && diverged == null && !added;
     }
 
     /// Says that it has been lost, in words for an operator.
     public String lossText() {
+        if (added) {
+            return "the source %s was given more partitions than the %d that the job reads"
+                    .formatted(partition.topic(), partition.index());
+        }
         if (ceilingMs != null) {
             return "%s from offset %d on has timestamps that were still in the future at %s"
                     .formatted(partition, landmark.offset(), Instant.ofEpochMilli(ceilingMs));

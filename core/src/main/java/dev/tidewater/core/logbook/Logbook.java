@@ -229,6 +229,14 @@ public final class Logbook {
         return List.copyOf(accepted.values());
     }
 
+    /// See [Outcome#stopMs]. It is [Long#MAX_VALUE] if no acceptance has one.
+    public long stopMs() {
+        return accepted.values().stream()
+                .flatMap(each -> Stream.ofNullable(each.outcome()))
+                .flatMap(outcome -> Stream.ofNullable(outcome.stopMs()))
+                .reduce(Long.MAX_VALUE, Math::min);
+    }
+
     /// The times to which the job has been set back, in order.
     public List<Long> setBacksMs() {
         return setBacksMs(accepted.values());

@@ -1,9 +1,11 @@
 package dev.tidewater.core.logbook;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -17,13 +19,15 @@ import org.jspecify.annotations.Nullable;
 /// @param expired the sinks from which output has been deleted that the replay gives, and so sends again
 /// @param givenUp the partitions whose bins may count surviving input other than once
 /// @param unreplaced output that may not fit the kept state, and stands all the same
+/// @param stopMs null unless the job goes no further than this time, since a source has gained partitions
 public record Outcome(
         @Nullable Long pointMs,
         List<Sent> abandoned,
         List<Partition> gaps,
         List<Partition> expired,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<Partition> givenUp,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Unreplaced> unreplaced) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Unreplaced> unreplaced,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long stopMs) {
     /// The `pointMs` of a job that went back to its start.
     public static final long JOBS_START = 0;
 
@@ -35,6 +39,13 @@ public record Outcome(
         public Unreplaced spanning(Unreplaced other) {
             return new Unreplaced(sink, Math.min(fromMs, other.fromMs), Math.max(toMs, other.toMs));
         }
+    }
+
+    /// Tells an operator what to do with a job that goes no further than a time.
+    public static String adviceAt(long stopMs) {
+        return ("a source has more partitions than the job reads, so the job goes no further than %s, which is before their first record."
+                        + " Give `tidewater savepoint --final`, and restore that with a lane for each partition")
+                .formatted(Instant.ofEpochMilli(stopMs));
     }
 
     /// Where an abandoned record may pass for standing, because its sink has lost the replacement for good. Only an

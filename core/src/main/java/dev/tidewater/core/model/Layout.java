@@ -7,6 +7,7 @@ import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.api.graph.Wiring;
+import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.resize.Resizing;
@@ -209,12 +210,19 @@ public final class Layout {
         return names;
     }
 
-    /// The topics whose partitions Tidewater does not place keys by, so that more may be added: existing ones,
-    /// sinks and the ledger.
+    /// Whether a stage reads a source to which somebody has added partitions, as far as a log knows.
+    public boolean hasGrown(Stage stage, Log log) {
+        return goesByStamps(stage) && log.partitions(stage.topic()) > stage.partitions();
+    }
+
+    /// The topics that can still be read and written once partitions have been added: existing ones, sources, sinks
+    /// and the ledger. See [#hasGrown] for the sources.
     public Set<String> growingTopics() {
         Set<String> names = existingTopics();
         names.add(clusterLedger().topic());
-        topics().stream().filter(topic -> topic.use() == Topic.Use.SINK).forEach(sink -> names.add(sink.name()));
+        topics().stream()
+                .filter(topic -> topic.use() == Topic.Use.SINK || topic.use() == Topic.Use.SOURCE)
+                .forEach(topic -> names.add(topic.name()));
         return names;
     }
 

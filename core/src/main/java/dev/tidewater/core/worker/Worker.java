@@ -364,6 +364,9 @@ public final class Worker implements AutoCloseable {
         boolean beatIsDue = nowMs >= heartbeats.dueMs();
         for (LaneWorker lane : List.copyOf(lanes)) {
             lane.tend(beatIsDue);
+            if (beatIsDue) {
+                witness.countPartitions(lane);
+            }
             WorkerMessage.Upgraded upgraded = beatIsDue ? lane.upgraded() : null;
             if (upgraded != null) {
                 link.sendToLeader(upgraded);

@@ -69,7 +69,7 @@ class RejectionsTest {
 
         late.rejections()
                 .load(ledger.footing()
-                        .rolledBack(1, null, List.of(), 0, null, List.of(), null, null)
+                        .rolledBack(1, null, List.of(), 0, null, List.of(), null, null, null)
                         .rejections());
         assertThat(late.rejections().lastOfKey(7)).isNull();
         assertThat(late.rejections().kept()).hasSize(2);

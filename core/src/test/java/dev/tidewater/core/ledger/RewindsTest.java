@@ -56,6 +56,7 @@ class RewindsTest {
                 null,
                 List.of(),
                 null,
+                null,
                 null);
     }
 

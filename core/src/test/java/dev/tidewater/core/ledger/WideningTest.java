@@ -117,7 +117,16 @@ class WideningTest {
     private static Resumed resumed(List<Long> offsets, List<Offsets> doubted) {
         Kept kept = new Kept(List.of(new Footing.Start(BIN, at(4, offsets), at(3, offsets))), 9, Map.of(), List.of());
         Rollback rollback = new Rollback(
-                1, 4, new Offsets(5, 6), doubted, 900, null, List.of(), kept, new Rollback.Announcement(5, List.of()));
+                1,
+                4,
+                new Offsets(5, 6),
+                doubted,
+                900,
+                null,
+                List.of(),
+                kept,
+                new Rollback.Announcement(5, List.of()),
+                null);
         Footing footing = new Footing(
                 4,
                 List.of(new Footing.Start(BIN, at(2, offsets), at(1, offsets))),

@@ -1,7 +1,5 @@
 package dev.tidewater.sim.invariant;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidewater.core.coordinator.view.OutputCount;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
@@ -32,9 +30,7 @@ public final class Standing {
             Set<Long> later = new HashSet<>();
             for (Stored record : brokers.partition(sink).records().reversed()) {
                 OutputPosition at = positionOf(record);
-                if (at.stage() == count.stage() && !isInSeriesOf(count, record)) {
-                    verdicts.putIfAbsent(new Place(sink, record.offset()), Verdict.STANDS);
-                } else if (at.stage() == count.stage() && at.bin() == count.bin()) {
+                if (at.stage() == count.stage() && at.bin() == count.bin() && isInSeriesOf(count, record)) {
                     verdicts.put(
                             new Place(sink, record.offset()),
                             later.add(at.ordinal()) ? ofLast(at, count) : Verdict.ABANDONED);
@@ -61,7 +57,8 @@ public final class Standing {
         return at.timeMs() < count.reachedMs() ? Verdict.ABANDONED : Verdict.UNCOUNTED;
     }
 
+    /// A record that no count is of stands.
     public Verdict of(Partition sink, long offset) {
-        return requireNonNull(verdicts.get(new Place(sink, offset)));
+        return verdicts.getOrDefault(new Place(sink, offset), Verdict.STANDS);
     }
 }

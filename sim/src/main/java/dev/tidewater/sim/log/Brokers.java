@@ -9,9 +9,11 @@ import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Network;
 import dev.tidewater.sim.world.Scheduler;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /// The log's servers.
 public final class Brokers {
@@ -26,6 +28,10 @@ public final class Brokers {
     /// By producer id.
     private final List<SimLog> clients = new ArrayList<>();
 
+    /// By topic, how many partitions clients are still told of.
+    private final Map<String, Integer> staleCounts = new HashMap<>();
+
+    private final Map<String, Integer> counts = new HashMap<>();
     private double staleShare;
     private FenceMemory memory = USUAL_MEMORY;
     private FenceMemory toldMemory = USUAL_MEMORY;
@@ -39,7 +45,10 @@ public final class Brokers {
     }
 
     public SimPartition partition(Partition name) {
-        return partitions.computeIfAbsent(name, _ -> new SimPartition(name, scheduler, () -> memory.keptMs() * MS));
+        return partitions.computeIfAbsent(name, _ -> {
+            counts.merge(name.topic(), 1, Integer::sum);
+            return new SimPartition(name, scheduler, () -> memory.keptMs() * MS);
+        });
     }
 
     public List<SimPartition> partitions() {
@@ -50,6 +59,17 @@ public final class Brokers {
         return partitions.values().stream()
                 .filter(each -> each.name().topic().equals(topic))
                 .toList();
+    }
+
+    /// Gives a topic so many partitions. Clients hear of them only after a while.
+    public void addPartitions(String topic, int count, long staleNs) {
+        staleCounts.put(topic, partitions(topic).size());
+        IntStream.range(0, count).forEach(index -> partition(new Partition(topic, index)));
+        scheduler.after(staleNs, () -> staleCounts.remove(topic));
+    }
+
+    int describedPartitions(String topic) {
+        return staleCounts.getOrDefault(topic, counts.getOrDefault(topic, 0));
     }
 
     /// A client for one thread, with a fresh producer id.

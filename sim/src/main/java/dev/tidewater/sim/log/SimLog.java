@@ -82,7 +82,7 @@ public final class SimLog implements Log {
 
     @Override
     public int partitions(String topic) {
-        return brokers.partitions(topic).size();
+        return brokers.describedPartitions(topic);
     }
 
     @Override

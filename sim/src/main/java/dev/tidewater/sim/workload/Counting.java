@@ -102,9 +102,11 @@ public final class Counting implements Workload {
     private final int bridgedPartitions;
     private final List<Input> inputs = new ArrayList<>();
     private boolean hasEnded;
+    private int partitions;
 
     public Counting(Dice dice, int fewestLanes) {
         int lanes = dice.between(fewestLanes, 3);
+        partitions = lanes;
         bridgedPartitions = dice.between(1, 2);
         layout = new Layout(
                 Flow.graphOf(new CountingJob(), Map.of()),
@@ -144,7 +146,7 @@ public final class Counting implements Workload {
             Stage source = layout.stage(0);
             byte[] key = ("k" + dice.below(KEYS)).getBytes(UTF_8);
             int home = source.laneOf(KeyHash.of(key, 0, key.length));
-            int lane = dice.chance(0.3) ? dice.below(source.lanes()) : home;
+            int lane = dice.chance(0.3) ? dice.below(partitions) : home;
             produce(
                     world,
                     world.brokers().partition(source.partition(lane)),
@@ -160,6 +162,11 @@ public final class Counting implements Workload {
                 inputs.size(), new String(key, UTF_8), world.scheduler().nowNs(), isCopied, sinks);
         inputs.add(input);
         partition.produce(new Payload(key, Integer.toString(input.number()).getBytes(UTF_8), Map.of()));
+    }
+
+    /// Has the producers use so many partitions of the source from now on.
+    public void spreadOver(int count) {
+        partitions = count;
     }
 
     public void end() {

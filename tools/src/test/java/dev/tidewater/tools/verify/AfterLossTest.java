@@ -68,8 +68,8 @@ class AfterLossTest {
     private void goBack() {
         LaneLedger ledger = new Ledgers(run.layout, run.logs).history(HOME).ledger();
         List<Offsets> doubted = List.of(new Offsets(0, 0), new Offsets(1, 3));
-        var footing =
-                ledger.footing().rolledBack(1, new Offsets(1, 1), doubted, timeOf('z'), null, List.of(), null, null);
+        var footing = ledger.footing()
+                .rolledBack(1, new Offsets(1, 1), doubted, timeOf('z'), null, List.of(), null, null, null);
         record(new LedgerRecord.Evicted(1, 1, "a loss"));
         record(new LedgerRecord.Fenced(1, List.of(0L, 3L)));
         record(new LedgerRecord.Resumed(1, footing, List.of(0L, 3L), List.of(), null));
@@ -164,7 +164,11 @@ class AfterLossTest {
         var loss = new Logbook.Found(0, 0, new Sighting(IN, Landmark.reached(2)));
         var listed = List.of(new Outcome.Sent(OUT, new Offsets(1, listedTo)));
         return new Logbook.Accepted(
-                1, 0, List.of(loss), null, new Outcome(pointMs, listed, List.of(), List.of(), List.of(), List.of()));
+                1,
+                0,
+                List.of(loss),
+                null,
+                new Outcome(pointMs, listed, List.of(), List.of(), List.of(), List.of(), null));
     }
 
     private void copy(char name, long offset, int rollback) {

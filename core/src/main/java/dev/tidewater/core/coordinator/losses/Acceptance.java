@@ -64,6 +64,7 @@ final class Acceptance {
         this.copies = copies;
         this.recovery = recovery;
         lookout.points().forgetReadings();
+        context.log().recountPartitions();
         this.phase = new Looking(lookout.lookAtAll(PATIENCE_MS));
     }
 
@@ -126,19 +127,32 @@ final class Acceptance {
                 .allMatch(lane -> lane.isOpen() && !lane.ledger().awaitsTakeover());
     }
 
+    /// Whether nothing is missing but output that has expired. State is then as it should be.
     private boolean isLocal() {
-        return logbook.begun() == null && damage(logbook.open()).isExpiryAlone();
+        return logbook.begun() == null && sightings(logbook.open()).stream().allMatch(Sighting::expired);
     }
 
-    private Damage damage(List<Logbook.Found> losses) {
+    private List<Sighting> sightings(List<Logbook.Found> losses) {
+        return Stream.concat(losses.stream().map(Logbook.Found::lost), leaps())
+                .distinct()
+                .toList();
+    }
+
+    private Damage damage(List<Logbook.Found> losses, Remains remains) {
+
         int known =
                 logbook.accepted().isEmpty() ? 0 : logbook.accepted().getLast().number();
         return new Damage(
                 context.layout(),
-                Stream.concat(losses.stream().map(Logbook.Found::lost), leaps())
-                        .distinct()
-                        .toList(),
-                known + 1 < number());
+                sightings(losses),
+                known + 1 < number(),
+                Math.max(
+                        context.layout().spec().startMs() + 1,
+                        Growth.stopMs(
+                                losses,
+                                logbook.stopMs(),
+                                context.ledger().state().upgrades(),
+                                remains)));
     }
 
     private Stream<Sighting> leaps() {
@@ -162,7 +176,7 @@ final class Acceptance {
         long presentMs = context.clock().wallMs();
         List<JobVersion> upgrades = context.ledger().state().upgrades();
         return remains.workOut(
-                left -> new Resumption(number(), recovery, damage(losses), left, lookout, upgrades, presentMs));
+                left -> new Resumption(number(), recovery, damage(losses, left), left, lookout, upgrades, presentMs));
     }
 
     /// Returns whether all writers of the halted lanes have been evicted and fenced.
@@ -206,7 +220,7 @@ final class Acceptance {
 
     /// Has scans do without the output that has expired. Gives null until the logs have answered.
     private Logbook.@Nullable Accepted waive(List<Logbook.Found> losses, Remains remains) {
-        Damage damage = damage(losses);
+        Damage damage = damage(losses, remains);
         List<Lane> lanes = lookout.halted().stream()
                 .filter(lane -> !damage.in(lane.id()).isEmpty())
                 .toList();

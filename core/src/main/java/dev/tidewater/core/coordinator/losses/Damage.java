@@ -14,7 +14,13 @@ import java.util.stream.Stream;
 /// The losses that one acceptance covers, and what they reach.
 ///
 /// @param followsUnknown whether restores have taken all record of the acceptance before, which may have hit any source
-record Damage(Layout layout, List<Sighting> losses, boolean followsUnknown) {
+/// @param stopMs see [Growth#stopMs]
+record Damage(Layout layout, List<Sighting> losses, boolean followsUnknown, long stopMs) {
+    /// Whether the replay ends at a time, so that all later output is abandoned.
+    boolean stops() {
+        return stopMs != Long.MAX_VALUE;
+    }
+
     List<Sighting> in(LaneId lane) {
         LaneLogs logs = new LaneLogs(layout, lane);
         return losses.stream().filter(lost -> logs.contains(lost.partition())).toList();
@@ -23,11 +29,6 @@ record Damage(Layout layout, List<Sighting> losses, boolean followsUnknown) {
     boolean hasGoneBack(Partition partition) {
         return losses.stream()
                 .anyMatch(lost -> lost.hasGoneBack() && lost.partition().equals(partition));
-    }
-
-    /// Whether nothing is missing but output that has expired. State is then as it should be.
-    boolean isExpiryAlone() {
-        return losses.stream().allMatch(Sighting::expired);
     }
 
     /// Whether some replay differs from what was sent, so that the job may not be deterministic.
@@ -63,7 +64,7 @@ record Damage(Layout layout, List<Sighting> losses, boolean followsUnknown) {
 
     /// Whether a replay of a stage may give other results. What an exchange has lost is only sent again.
     boolean mayChange(Stage stage) {
-        if (hasDivergence() || hitsTables()) {
+        if (hasDivergence() || hitsTables() || stops()) {
             return true;
         }
         return stage.kind() != Stage.Kind.EXCHANGE

@@ -50,6 +50,7 @@ final class JobStart {
                 || damage.followsUnknown()
                 || damage.hitsTables()
                 || damage.hasDivergence()
+                || damage.stops()
                 || damage.losses().stream().anyMatch(lost -> wasReadBefore(resizing, layout, lost.partition()))) {
             return Optional.empty();
         }

@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.losses;
 
+import dev.tidewater.core.coordinator.cluster.ClusterState;
 import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.membership.Member;
@@ -9,6 +10,7 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Loss;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneLogs;
 import dev.tidewater.core.model.Layout;
 import java.util.ArrayList;
@@ -20,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +64,10 @@ final class Lookout {
     private final List<CompletableFuture<?>> recording = new ArrayList<>();
     private boolean hasLookedAtAll;
     private boolean hasTakenOver;
+
+    /// The sources that have grown while some node could not read that in the logbook.
+    private List<Sighting> unrecorded = List.of();
+
     private int turn;
     private int judgedHoles;
     /// The most acceptances that any evidence has counted. A restore may have taken some of them from the logbook.
@@ -159,9 +166,12 @@ final class Lookout {
     private void findHalted() {
         Set<Partition> lost = new LinkedHashSet<>();
         logbook.open().forEach(found -> lost.add(found.lost().partition()));
+        boolean hasGrown = !unrecorded.isEmpty()
+                || logbook.open().stream().anyMatch(found -> found.lost().added());
         for (Lane lane : lanes) {
             if (logbook.begun() != null
                     || hasLostStop()
+                    || hasGrown
                     || lost.contains(layout.clusterLedger())
                     || borrowedBy(lane).anyMatch(lost::contains)
                     || lost.stream().anyMatch(new LaneLogs(layout, lane.id())::isHaltedBy)) {
@@ -178,6 +188,7 @@ final class Lookout {
     /// Returns whether it decided anything, or let a lane go.
     boolean doWork() {
         reportHoles();
+        reportGrowth();
         if (turns.isDue(context.clock().nowMs())) {
             takeTurn();
         }
@@ -194,7 +205,7 @@ final class Lookout {
         pages.advance();
         if (held.isEmpty()) {
             hasLookedAtAll = true;
-            if (hasTakenOver()) {
+            if (hasTakenOver() && logbook.stopMs() == Long.MAX_VALUE) {
                 points.advance();
             }
         } else {
@@ -223,6 +234,21 @@ final class Lookout {
             Hole.lossesBeyond(logbook.givenUp(), holes)
                     .filter(lost -> !lost.partition().equals(layout.pulse()))
                     .forEach(lost -> onLoss(lost, logbook.acceptances()));
+        }
+    }
+
+    /// Partitions may be added once the job has stopped for good.
+    private void reportGrowth() {
+        ClusterState state = context.ledger().state();
+        List<Sighting> grown = Growth.seenIn(layout, context.log())
+                .filter(seen -> !state.hasStopped() && logbook.isNews(seen.partition(), 0))
+                .toList();
+        if (state.format() >= Formats.SIXTH) {
+            unrecorded = List.of();
+            grown.forEach(seen -> onLoss(seen, logbook.acceptances()));
+        } else if (!grown.equals(unrecorded)) {
+            unrecorded = grown;
+            findHalted();
         }
     }
 
@@ -355,7 +381,13 @@ final class Lookout {
     }
 
     Stream<String> problems() {
-        return Stream.concat(hold.warning().stream(), points.problems());
+        return Stream.of(
+                        hold.warning().stream(),
+                        points.problems(),
+                        unrecorded.stream()
+                                .map(seen ->
+                                        seen.lossText() + "; upgrade every node, and then see `tidewater accept-loss`"))
+                .flatMap(Function.identity());
     }
 
     void close() {

@@ -13,6 +13,7 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Loss;
+import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.message.CoordinatorMessage.LossNotice;
 import dev.tidewater.core.message.WorkerMessage;
@@ -354,6 +355,10 @@ public final class Losses {
         }
         return Stream.of(
                         lookout.problems(),
+                        Stream.of(lookout.logbook().stopMs())
+                                .filter(stopMs -> stopMs != Long.MAX_VALUE
+                                        && !context.ledger().state().hasStopped())
+                                .map(Outcome::adviceAt),
                         Stream.of(whyStopped()).filter(_ -> mayHaveLostStop()),
                         Stream.of(
                                         "an acceptance was cut short, so all bins have stopped; give `tidewater accept-loss --yes` with the same options to end it")

@@ -1,6 +1,8 @@
 package dev.tidewater.core.coordinator.losses;
 
 import dev.tidewater.core.ledger.Footing;
+import dev.tidewater.core.ledger.Rollback;
+import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
@@ -29,6 +31,7 @@ record PointBasis(RestorePoint point, Damage damage, Remains remains) implements
         List<PointBasis> all = newestFirst.stream()
                 .map(point -> new PointBasis(point, damage, remains))
                 .filter(PointBasis::precedesDivergences)
+                .filter(PointBasis::precedesStop)
                 .toList();
         Predicate<Partition> isInput = partition -> damage.layout().tableLogs().contains(partition)
                 || damage.layout().stages().stream().anyMatch(stage -> stage.reads(partition));
@@ -66,6 +69,20 @@ record PointBasis(RestorePoint point, Damage damage, Remains remains) implements
                 .filter(lost -> lost.diverged() != null)
                 .allMatch(
                         lost -> keepOffset(lost.partition()) <= lost.landmark().offset());
+    }
+
+    /// A bridge's lanes reach the stop after such a seal, since their time is never ahead of the clock.
+    private boolean precedesStop() {
+        return point.takenMs() < damage.stopMs() - Log.SKEW_MS
+                && readLanes()
+                        .flatMap(lane -> point.footing(lane).checkpoints())
+                        .allMatch(each -> each.latestMs() < damage.stopMs());
+    }
+
+    Rollback.@Nullable Stop stop(LaneId lane) {
+        return damage.stops()
+                ? new Rollback.Stop(damage.stopMs(), point.footing(lane).bridged(), keepOffset(inputOf(lane)))
+                : null;
     }
 
     /// It asks about the partitions with known losses first, which rule out most points.
@@ -169,7 +186,7 @@ record PointBasis(RestorePoint point, Damage damage, Remains remains) implements
 
     @Override
     public long vouchedTo(Stage stage, Partition sink) {
-        if (damage.hasDivergence() || !holds(sink::equals)) {
+        if (damage.hasDivergence() || damage.stops() || !holds(sink::equals)) {
             return 0;
         }
         return damage.mayChange(stage) || damage.hasGoneBack(sink) ? keepOffset(sink) : remains.end(sink);

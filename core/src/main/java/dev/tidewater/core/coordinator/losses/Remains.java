@@ -81,6 +81,10 @@ final class Remains {
         return answer(files.computeIfAbsent(point.footings(), _ -> points.hasFiles(point)), true);
     }
 
+    int partitions(String topic) {
+        return log.partitions(topic);
+    }
+
     long end(Partition partition) {
         return answer(ends.computeIfAbsent(partition, log::provenEnd), 0L);
     }

@@ -106,13 +106,14 @@ final class RestorePoints {
         return catalog.newestFirst();
     }
 
-    /// The same, and then the job's start if a bin that has no checkpoint has diverged. No seal is known to precede
-    /// that.
+    /// The same, and then the job's start if a bin that has no checkpoint has diverged, or a source has grown.
+    /// No seal is known to precede that.
     List<RestorePoint> candidatesAfter(List<Sighting> losses) {
         Layout layout = context.layout();
         boolean reachesStart = losses.stream()
-                .anyMatch(lost -> lost.diverged() != null
-                        && lost.landmark().offset() <= layout.spec().startOffset(lost.partition()));
+                .anyMatch(lost -> lost.added()
+                        || (lost.diverged() != null
+                                && lost.landmark().offset() <= layout.spec().startOffset(lost.partition())));
         return Stream.concat(
                         newestFirst().stream(),
                         reachesStart ? JobStart.asPoint(layout, lanes).stream() : Stream.empty())

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -101,6 +102,11 @@ final class Resumption {
 
     /// The job's start erases nothing here, since no bin that holds lost input goes back.
     private KeptBasis keep(Recovery.KeepState word, List<RestorePoint> usable, List<Lane> lanes) {
+        if (damage.stops()) {
+            throw new CompletionException(
+                    "its state has passed over the partitions that were added to a source, so it cannot be kept. Leave out --keep-state, or else start a new job from an earlier savepoint",
+                    null);
+        }
         Map<LaneId, Footing> newest = new LinkedHashMap<>(presents);
         newest.replaceAll((_, present) -> present.before(number).withoutPrevious());
         Stream<RestorePoint> start = JobStart.asPoint(damage.layout(), lanes, newest.values()).stream()
@@ -148,7 +154,8 @@ final class Resumption {
                                 ceiling(lane),
                                 unsent(stage),
                                 basis.kept(lane.id()),
-                                announcement(lane.id(), footing, present)),
+                                announcement(lane.id(), footing, present),
+                                basis instanceof PointBasis back ? back.stop(lane.id()) : null),
                 doubted.stream().map(Offsets::to).toList(),
                 holdsCounts()
                         ? sinks.stream().map(sink -> remains.firstFrom(sink, 0)).toList()
@@ -301,6 +308,7 @@ final class Resumption {
                 List.copyOf(gaps),
                 List.copyOf(expired),
                 basis.givenUp(),
-                basis.unreplaced());
+                basis.unreplaced(),
+                damage.stops() ? damage.stopMs() : null);
     }
 }

@@ -11,8 +11,10 @@ import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.view.SavepointsView;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.OutgrownException;
+import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.ledger.Saving;
 import dev.tidewater.core.log.Log;
+import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
@@ -72,6 +74,9 @@ public final class Savepoints {
     private @Nullable String undeleted;
     private long heldUntilMs = Long.MIN_VALUE;
 
+    /// When it first saw that the attempt in hand had exported every bin.
+    private long exportedMs = Long.MAX_VALUE;
+
     public Savepoints(
             ClusterLedger ledger,
             Collection<Lane> lanes,
@@ -104,6 +109,10 @@ public final class Savepoints {
         if (book.stoppedMs() != 0 && (!stops || atMs != 0)) {
             throw refused("the job has stopped at a final savepoint; with --final and no time, it writes that again");
         }
+        Rollback.Stop stop = lanes.stop();
+        if (stop != null && (!stops || atMs != 0)) {
+            throw refused(Outcome.adviceAt(stop.timeMs()));
+        }
         if (atMs != 0 && atMs < clock.wallMs()) {
             throw refused("that time has passed");
         }
@@ -111,8 +120,15 @@ public final class Savepoints {
         if (obstacle != null) {
             throw refused(obstacle);
         }
-        SavepointRun run =
-                new SavepointRun(nextId(), url, stops, State.PREPARING, Math.max(atMs, book.stoppedMs()), 0, 0, null);
+        SavepointRun run = new SavepointRun(
+                nextId(),
+                url,
+                stops,
+                State.PREPARING,
+                stop != null ? stop.timeMs() : Math.max(atMs, book.stoppedMs()),
+                0,
+                0,
+                null);
         return change(book.begun(run), () -> run);
     }
 
@@ -143,6 +159,7 @@ public final class Savepoints {
     public boolean stopsNothing() {
         SavepointRun current = book.current();
         return book.stoppedMs() == 0
+                && lanes.stop() == null
                 && (current == null || !current.stops())
                 && !ledger.state().isResizing();
     }
@@ -200,7 +217,7 @@ public final class Savepoints {
             return "a savepoint needs all nodes to run this release; finish upgrading them, and try again";
         }
         if (lanes.isAnyHalted()) {
-            return "Kafka has lost records; first see `tidewater accept-loss`";
+            return "Kafka has lost records, or a source has gained partitions; first see `tidewater accept-loss`";
         }
         return isAnyParked.getAsBoolean()
                 ? "a bin is parked at a stuck input; first give `tidewater skip` or `retry`"
@@ -254,8 +271,10 @@ public final class Savepoints {
         lanes.order(book);
         SavepointRun run = book.current();
         SavepointSchedule schedule = book.schedule();
+        Rollback.Stop stop = lanes.stop();
         if (run == null) {
             if (schedule != null
+                    && stop == null
                     && book.stoppedMs() == 0
                     && clock.wallMs() >= schedule.nextMs()
                     && clock.nowMs() >= heldUntilMs) {
@@ -265,6 +284,8 @@ public final class Savepoints {
             }
         } else if (run.state() != State.SEALING && obstacle() != null) {
             fail(run, requireNonNull(obstacle()));
+        } else if (stop != null && !stop.allows(run.stops(), run.timeMs())) {
+            fail(run, Outcome.adviceAt(stop.timeMs()));
         } else if (backlogs != null) {
             awaitBridges(backlogs);
         } else if (locating != null) {
@@ -294,7 +315,9 @@ public final class Savepoints {
     }
 
     private void attempt(SavepointRun run, Map<Integer, CompletableFuture<SavepointBook.Bridged>> bridges) {
-        if (!lanes.areReady() || !bridges.values().stream().allMatch(CompletableFuture::isDone)) {
+        if (!lanes.areReady()
+                || lanes.areReplayingToStop()
+                || !bridges.values().stream().allMatch(CompletableFuture::isDone)) {
             return;
         }
         if (bridges.values().stream().anyMatch(CompletableFuture::isCompletedExceptionally)) {
@@ -321,7 +344,8 @@ public final class Savepoints {
         LedgerRecord.Unsaved failure = lanes.failureOf(attempt).orElse(null);
         if (failure == null) {
             SavedJob result = result();
-            if (result != null) {
+            exportedMs = result == null ? Long.MAX_VALUE : Math.min(exportedMs, clock.nowMs());
+            if (result != null && lanes.hasCountedWithin(clock.nowMs() - exportedMs)) {
                 change(book.with(run.sealing(result)));
             }
         } else if (!failure.mayRetry()
@@ -382,7 +406,8 @@ public final class Savepoints {
             }
             case Chore.Claim _, Chore.Seal _ when !run.equals(book.current()) -> {}
             case Chore.Claim _ when failure != null -> fail(run, failure);
-            case Chore.Claim _ when run.stops() && book.stoppedMs() == 0 -> backlogs = lanes.backlogs();
+            case Chore.Claim _
+            when run.stops() && book.stoppedMs() == 0 && lanes.stop() == null -> backlogs = lanes.backlogs();
             case Chore.Claim _ -> locating = lanes.locateBridges();
             case Chore.Seal _ -> {
                 SavepointRun next = run.in(failure == null ? State.WHOLE : State.SEALING, failure);

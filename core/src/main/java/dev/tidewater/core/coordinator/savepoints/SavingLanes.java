@@ -6,7 +6,9 @@ import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.coordinator.cluster.SavepointBook;
 import dev.tidewater.core.coordinator.lanes.Lane;
+import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.ledger.Saving;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.model.BinSet;
@@ -87,38 +89,72 @@ final class SavingLanes {
                         && lane.ledger().format() >= Formats.FIFTH);
     }
 
+    /// Null unless an acceptance has given the lanes a time that they never pass.
+    Rollback.@Nullable Stop stop() {
+        return lanes.getFirst().ledger().rewinds().stop();
+    }
+
+    /// An input that breaks the job can be rejected only until the savepoint is ordered.
+    boolean areReplayingToStop() {
+        return stop() != null
+                && lanes.stream()
+                        .anyMatch(lane -> isPaused(lane)
+                                && savingOf(lane).failure() == null
+                                && !savingOf(lane).unsaved().isEmpty());
+    }
+
+    /// Whether the sources' partitions have been counted so lately. If not, it has that done. Any that were
+    /// added halt the lanes.
+    boolean hasCountedWithin(long ageMs) {
+        boolean hasCounted = layout.stages().stream()
+                .filter(layout::goesByStamps)
+                .map(Stage::topic)
+                .allMatch(source -> log.partitions(source) > 0 && log.partitionsAgeMs(source) <= ageMs);
+        if (!hasCounted) {
+            log.recountPartitions();
+        }
+        return hasCounted;
+    }
+
     boolean isAnyHalted() {
         return lanes.stream().anyMatch(lane -> lane.hold() == Lane.Hold.HALTED);
     }
 
-    /// Notes how far the bridges have copied, and then where the lanes end that they copy to.
+    /// Notes how far the bridges have copied, and then where the lanes end that they copy to. The ferries have
+    /// gone on past a rollback's stop, which therefore has both from before its time.
     Map<Integer, CompletableFuture<SavepointBook.Bridged>> locateBridges() {
         Map<Integer, CompletableFuture<SavepointBook.Bridged>> located = new TreeMap<>();
         for (Stage bridge : layout.stages()) {
             if (bridge.kind() == Stage.Kind.BRIDGE) {
                 Map<Integer, Long> offsets = copiedBy(bridge);
                 Stage home = layout.stage(layout.stageOf(bridge.root()));
-                located.put(
-                        home.index(),
-                        log.endOffsets(IntStream.range(0, home.lanes())
-                                        .mapToObj(home::partition)
-                                        .toList())
-                                .thenApply(ends -> new SavepointBook.Bridged(offsets, ends)));
+                located.put(home.index(), endsOf(home).thenApply(ends -> new SavepointBook.Bridged(offsets, ends)));
             }
         }
         return located;
     }
 
+    private CompletableFuture<List<Long>> endsOf(Stage home) {
+        if (stop() == null) {
+            return log.endOffsets(
+                    IntStream.range(0, home.lanes()).mapToObj(home::partition).toList());
+        }
+        return CompletableFuture.completedFuture(lanes.stream()
+                .filter(lane -> lane.id().stage() == home.index())
+                .map(lane -> requireNonNull(lane.ledger().rewinds().stop()).end())
+                .toList());
+    }
+
     private Map<Integer, Long> copiedBy(Stage bridge) {
-        return Progress.passedByAll(
-                layout,
-                bridge,
-                lane -> bridges.stream()
-                        .filter(each -> each.id().equals(lane))
-                        .findAny()
-                        .orElseThrow()
-                        .ledger()
-                        .bridged());
+        return Progress.passedByAll(layout, bridge, lane -> {
+            LaneLedger ferry = bridges.stream()
+                    .filter(each -> each.id().equals(lane))
+                    .findAny()
+                    .orElseThrow()
+                    .ledger();
+            Rollback.Stop stop = ferry.rewinds().stop();
+            return stop == null ? ferry.bridged() : stop.copied();
+        });
     }
 
     Backlogs backlogs() {

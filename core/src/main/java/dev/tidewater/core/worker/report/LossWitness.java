@@ -11,7 +11,9 @@ import dev.tidewater.core.message.WorkerMessage.Witnessed;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.LaneLogs;
+import dev.tidewater.core.savepoint.SaveOrder;
 import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.core.worker.lane.LaneWorker;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -40,6 +42,17 @@ public final class LossWitness {
             halted.addAll(notice.halted());
         }
         return notice.acceptances() > first.acceptances();
+    }
+
+    /// Halts a lane whose source has gained partitions, unless it is to stop anyway. The leader sees those by itself.
+    public void countPartitions(LaneWorker lane) {
+        SaveOrder order = lane.runner.saveOrder();
+        if (first != null
+                && lane.isInformed()
+                && (order == null || !order.stops())
+                && context.layout().hasGrown(lane.stage, context.log())) {
+            halted.add(lane.id);
+        }
     }
 
     public boolean hasSeenLoss() {
