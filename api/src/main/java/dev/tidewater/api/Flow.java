@@ -4,8 +4,10 @@ import static dev.tidewater.api.Erasure.erase;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.graph.Bridging;
+import dev.tidewater.api.graph.CausedBy;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.api.graph.OwnTimers;
 import dev.tidewater.api.graph.PartitionKeys;
 import dev.tidewater.api.table.DeclaredTable;
 import java.time.Duration;
@@ -281,5 +283,14 @@ public final class Flow {
         Node node = withId.apply(nodes.size());
         nodes.add(node);
         return new KeyedStream<>(this, node.id());
+    }
+
+    /// Whether a timer of its stage can cause any of a node's values.
+    boolean mayTimersCause(int node) {
+        return switch (nodes.get(node)) {
+            case Node.Keyed keyed -> OwnTimers.emitsOnTimers(keyed.function()) || mayTimersCause(keyed.input());
+            case Node.Transform step -> !step.function().equals(CausedBy.EVENTS) && mayTimersCause(step.input());
+            case Node.Source _, Node.Exchange _, Node.Sink _ -> false;
+        };
     }
 }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidewater.api.graph.CausedBy;
 import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.api.graph.Rules;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -170,9 +171,13 @@ public final class KeyedStream<K, V> {
         KeyedStream<K, Either<R, V>> both = process(name, function);
         // Each value reaches only one of the two streams.
         both.unguarded();
+        // The filter keeps the late stream's sinks from waiting for timers. Either way it is one node.
+        KeyedStream<K, Either<R, V>> arriving = Rules.ofCaller() >= Rules.SIXTH && flow.mayTimersCause(node)
+                ? both.transform((_, either) -> either)
+                : both.fromEvents();
         return new WithLate<>(
                 both.transform((_, either) -> either instanceof Either.Left<R, V>(R result) ? result : null),
-                both.fromEvents().transform((_, either) -> either instanceof Either.Right<R, V>(V late) ? late : null));
+                arriving.transform((_, either) -> either instanceof Either.Right<R, V>(V late) ? late : null));
     }
 
     /// Puts each key's values in order of a time of their own, by holding each until logical time is `delay` past it.

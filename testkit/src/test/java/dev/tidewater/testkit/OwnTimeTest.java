@@ -190,4 +190,15 @@ class OwnTimeTest {
                         "s", value -> value, ofMillis(1), ofMillis(1), Aggregate.reduce(Codecs.longs(), Long::max))))
                 .hasMessageContaining("withMerge");
     }
+
+    @Test
+    void aValueThatATimerHasEmittedCanBeLateToo() {
+        JobTester tester = tester(in -> sessions(
+                in.orderBy("held", _ -> 1_000, ofMillis(5), Codecs.longs()).inOrder()));
+
+        Jobs.sendAt(tester, 1_000, "7");
+        tester.advanceTo(END_MS);
+
+        assertThat(Jobs.seen(tester, "late")).containsExactly("7@1005");
+    }
 }
