@@ -52,7 +52,6 @@ final class Step {
     private boolean isTimer;
     private long outputBytes;
     private long writtenBytes;
-    private int written;
 
     Step(
             Topology topology,
@@ -166,9 +165,13 @@ final class Step {
     }
 
     private void change(Cell cell, @Nullable Bytes value) {
-        writtenBytes += cell.entry().array().length + (value == null ? 0 : value.array().length);
-        guard.checkEffects("changes of state", ++written, writtenBytes);
-        writes.put(cell, value);
+        writtenBytes += writes.containsKey(cell) ? 0 : cell.entry().array().length;
+        writtenBytes += lengthOf(value) - lengthOf(writes.put(cell, value));
+        guard.checkEffects("changes of state", writes.size(), writtenBytes);
+    }
+
+    private static int lengthOf(@Nullable Bytes value) {
+        return value == null ? 0 : value.array().length;
     }
 
     private static <T> byte[] encode(Codec<T> codec, T value, int keyLength) {

@@ -176,9 +176,14 @@ public final class Guard {
         return thrown[0];
     }
 
+    /// What so many effects, with so many bytes of content, count against their limit.
+    public static long bytesOfEffects(int count, long bytes) {
+        return bytes + count * Limits.BYTES_PER_EFFECT;
+    }
+
     /// Stops the present call if its outputs, its timers or its changes of state have grown too large.
     public void checkEffects(String kind, int count, long bytes) {
-        long total = bytes + count * Limits.BYTES_PER_EFFECT;
+        long total = bytesOfEffects(count, bytes);
         if (total > Limits.LEAST_EFFECT_BYTES && total > limits.effectBytes()) {
             LimitExceeded error = new LimitExceeded(
                     "its %d %s took more than %d MiB".formatted(count, kind, limits.effectBytes() >> 20));

@@ -8,7 +8,11 @@ import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.wire.ByteReader;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// A key's cells as one input sees them: the bin's, under the input's own writes, which wait for [#commit].
@@ -38,7 +42,7 @@ final class StepCells {
     /// What the last [#read] found: a copy, which a codec may borrow until the input ends.
     final Slice value = new Slice();
 
-    private final Guard guard;
+    private final ChangeRoom room;
     private final ByteWriter name = new ByteWriter();
     private final Slice nameBytes = new Slice();
     private final Slice content = new Slice();
@@ -62,7 +66,7 @@ final class StepCells {
     private int place;
 
     StepCells(Guard guard) {
-        this.guard = guard;
+        this.room = new ChangeRoom(guard);
     }
 
     /// The cells of the bin that the input belongs to.
@@ -105,6 +109,7 @@ final class StepCells {
             waited = null;
         }
         place = BinState.NOWHERE;
+        room.begin();
         written.truncate(0);
         found.truncate(0);
         name.truncate(0);
@@ -205,7 +210,6 @@ final class StepCells {
     /// Writes or removes a cell. Its entry starts at `from` in the written bytes, and its value is the rest.
     void write(int number, int from, int valueAt, boolean removes) {
         checkSize(written.length() - from);
-        guard.checkEffects("changes of state", count, written.length());
         if (count == writes.length) {
             writes = Arrays.copyOf(writes, Math.max(4, 2 * count));
             Arrays.setAll(writes, i -> i < count ? writes[i] : new Write());
@@ -218,6 +222,39 @@ final class StepCells {
         write.end = written.length();
         write.removes = removes;
         write.place = isNamed(write) ? place : BinState.NOWHERE;
+        if (room.isFull(count, written.length())) {
+            dropReplaced();
+        }
+    }
+
+    private void dropReplaced() {
+        // A buffer's own hash is the same for many numbers.
+        record Cell(int state, int hash, ByteBuffer entry) {}
+        byte[] bytes = written.array();
+        Set<Cell> later = new HashSet<>();
+        BitSet standing = new BitSet(count);
+        for (int i = count - 1; i >= 0; i--) {
+            Write write = writes[i];
+            int size = write.valueAt - write.entryAt;
+            int hash = KeyHash.of(bytes, write.entryAt, size);
+            standing.set(i, later.add(new Cell(write.state, hash, ByteBuffer.wrap(bytes, write.entryAt, size))));
+        }
+        int length = 0;
+        count = 0;
+        for (int i = standing.nextSetBit(0); i >= 0; i = standing.nextSetBit(i + 1)) {
+            Write write = writes[i];
+            writes[i] = writes[count];
+            writes[count++] = write;
+            int shift = write.entryAt - length;
+            System.arraycopy(bytes, write.entryAt, bytes, length, write.end - write.entryAt);
+            write.entryAt -= shift;
+            write.valueAt -= shift;
+            write.end -= shift;
+            length = write.end;
+        }
+        written.truncate(length);
+        index = null;
+        room.judge(count, length);
     }
 
     void commit() {

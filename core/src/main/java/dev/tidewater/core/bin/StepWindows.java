@@ -44,7 +44,7 @@ final class StepWindows {
 
     final RowPrefetcher prefetcher = new RowPrefetcher();
 
-    private final Guard guard;
+    private final ChangeRoom room;
     private final Slice key;
     private final Slice total = new Slice();
     private Change[] changes = {};
@@ -56,13 +56,14 @@ final class StepWindows {
 
     /// @param key views each input's in turn
     StepWindows(Guard guard, Slice key) {
-        this.guard = guard;
+        this.room = new ChangeRoom(guard);
         this.key = key;
     }
 
     void begin() {
         count = 0;
         index = null;
+        room.begin();
         written.truncate(0);
     }
 
@@ -145,10 +146,25 @@ final class StepWindows {
 
     /// The same for the one that it has just found.
     void update(int from) {
-        guard.checkEffects("changes of state", count, written.length());
         changes[current].from = from;
         changes[current].end = written.length();
         count = Math.max(count, current + 1);
+        if (room.isFull(count, written.length())) {
+            dropReplaced();
+        }
+    }
+
+    private void dropReplaced() {
+        byte[] all = Arrays.copyOf(written.array(), written.length());
+        written.truncate(0);
+        for (int i = 0; i < count; i++) {
+            Change change = changes[i];
+            int at = written.length();
+            written.putBytes(all, change.from, change.end - change.from);
+            change.from = at;
+            change.end = written.length();
+        }
+        room.judge(count, written.length());
     }
 
     /// @param mayAddRows whether a new window may have a row

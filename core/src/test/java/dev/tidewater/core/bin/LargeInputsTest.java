@@ -3,18 +3,22 @@ package dev.tidewater.core.bin;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.Aggregate;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.State;
+import dev.tidewater.api.Windows;
 import dev.tidewater.core.bin.OneBin.Event;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.testing.KnownBug;
 import java.lang.ref.WeakReference;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -189,5 +193,39 @@ class LargeInputsTest {
 
         assertThat(buffers).hasSize(3).allMatch(buffer -> buffer.refersTo(null));
         assertThat(tryOnce(one)).isTrue();
+    }
+
+    /// Together they are twice the most that any heap allows.
+    @Test
+    void putsThatReplaceEachOtherCountOnce() {
+        OneBin one = running(context -> {
+            for (long i = 0; i < 5_400; i++) {
+                context.put(FRAMES, i % 3, new byte[100_000]);
+                context.put(COUNTS, i % 20, requireNonNullElse(context.get(COUNTS, i % 20), 0L) + 1);
+            }
+            context.emit("" + context.get(COUNTS, 7L));
+        });
+
+        assertThat(tryOnce(one)).isTrue();
+        assertThat(tryOnce(one)).as("it was not stopped").isTrue();
+        assertThat(one.outputs.get(OUT)).containsExactly("1 k=270", "1 k=540");
+    }
+
+    @Test
+    void soDoAWindowsTotals() {
+        String padding = " ".repeat(100_000);
+        Aggregate<String, String> sum =
+                Aggregate.reduce(Codecs.strings(), (total, _) -> (Long.parseLong(total.strip()) + 1) + padding);
+        OneBin one = new OneBin(
+                0,
+                1 << 20,
+                in -> in.flatMap("many", _ -> Collections.nCopies(2_700, "1"))
+                        .window("sums", Windows.sliding(Duration.ofMillis(20), Duration.ofMillis(10)), sum)
+                        .map(window -> window.value().strip())
+                        .sink("out", Codecs.strings()));
+
+        assertThat(tryOnce(one)).as("it was not stopped").isTrue();
+        one.workOff(30);
+        assertThat(one.outputs.get(OUT)).containsExactly("10 k=2700", "20 k=2700");
     }
 }
