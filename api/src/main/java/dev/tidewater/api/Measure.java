@@ -35,8 +35,7 @@ public final class Measure<V> {
         return sum(name, _ -> 1);
     }
 
-    /// The sum of a number from each value. It wraps around as Java's `+` does, so it is exact whenever the whole sum
-    /// fits in a `long`, even if some of its parts do not.
+    /// The sum of a number from each value. It is exact even if it passes a `long`'s range: see [Measures#get].
     public static <V> Measure<V> sum(String name, ToLongFunction<V> number) {
         return new Measure<>(name, Operation.SUM, false, number);
     }
@@ -71,6 +70,11 @@ public final class Measure<V> {
             case MIN -> Math.min(one, other);
             case MAX -> Math.max(one, other);
         };
+    }
+
+    /// How many times 2^64 the `result` of [#combine] lacks.
+    long carry(long one, long other, long result) {
+        return operation == Operation.SUM && ((one ^ result) & (other ^ result)) < 0 ? Long.signum(one) : 0;
     }
 
     /// Its part of a [Codec#type].

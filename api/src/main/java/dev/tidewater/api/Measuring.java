@@ -3,7 +3,9 @@ package dev.tidewater.api;
 import static java.util.stream.Collectors.joining;
 
 import dev.tidewater.api.graph.ProvenMerge;
+import dev.tidewater.api.graph.Rules;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 
@@ -12,7 +14,11 @@ final class Measuring<V> implements Codec<Measures> {
     private final String type;
     private final List<Measure<V>> measures;
     private final List<String> names;
+    /// Of a total with no carries. Any other has one for each measure after these.
     private final int storedBytes;
+
+    /// Under earlier rules, sums wrap around.
+    private final boolean keepsCarries = Rules.ofCaller() >= Rules.SIXTH;
 
     Measuring(String type, List<Measure<V>> measures) {
         this.type = type;
@@ -44,17 +50,26 @@ final class Measuring<V> implements Codec<Measures> {
 
     private Measures add(Measures total, V value) {
         for (int i = 0; i < total.numbers.length; i++) {
-            Measure<V> measure = measures.get(i);
-            total.numbers[i] = measure.combine(total.numbers[i], measure.of(value));
+            combine(total, i, measures.get(i).of(value));
         }
         return total;
     }
 
     private Measures merge(Measures total, Measures more) {
         for (int i = 0; i < total.numbers.length; i++) {
-            total.numbers[i] = measures.get(i).combine(total.numbers[i], more.numbers[i]);
+            total.addCarry(i, more.carryAt(i));
+            combine(total, i, more.numbers[i]);
         }
         return total;
+    }
+
+    private void combine(Measures total, int index, long number) {
+        Measure<V> measure = measures.get(index);
+        long before = total.numbers[index];
+        total.numbers[index] = measure.combine(before, number);
+        if (keepsCarries) {
+            total.addCarry(index, measure.carry(before, number, total.numbers[index]));
+        }
     }
 
     @Override
@@ -74,11 +89,14 @@ final class Measuring<V> implements Codec<Measures> {
                 out.putLong(total.numbers[i]);
             }
         }
+        if (total.carries != null) {
+            Arrays.stream(total.carries).forEach(out::putLong);
+        }
     }
 
     @Override
     public Measures decode(byte[] bytes, int offset, int length) {
-        if (length != storedBytes) {
+        if (length != storedBytes && length != storedBytes + measures.size() * Long.BYTES) {
             throw new IllegalArgumentException(
                     "the measures " + names + " take " + storedBytes + " bytes, not " + length);
         }
@@ -87,6 +105,10 @@ final class Measuring<V> implements Codec<Measures> {
         for (int i = 0; i < numbers.length; i++) {
             numbers[i] = measures.get(i).isInt ? in.getInt() : in.getLong();
         }
-        return new Measures(names, numbers);
+        Measures total = new Measures(names, numbers);
+        for (int i = 0; in.hasRemaining(); i++) {
+            total.addCarry(i, in.getLong());
+        }
+        return total;
     }
 }

@@ -14,6 +14,7 @@ import dev.tidewater.api.Measure;
 import dev.tidewater.api.Measures;
 import dev.tidewater.api.Windowed;
 import dev.tidewater.api.Windows;
+import dev.tidewater.api.graph.Rules;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,7 +61,7 @@ class MeasuresTest {
             assertThat(inGroups(numbers, random))
                     .hasToString(
                             "{n=44, sum=%d, least=%d, most=%d, shortest=1, longest=20}",
-                            sum.longValue(), Long.MIN_VALUE, Long.MAX_VALUE);
+                            sum, Long.MIN_VALUE, Long.MAX_VALUE);
         }
     }
 
@@ -88,5 +89,27 @@ class MeasuresTest {
                 .hasMessageContaining("a name of its own");
         assertThatThrownBy(() -> ALL.first().apply("1").get("mean")).hasMessageContaining("no measure is named 'mean'");
         assertThatThrownBy(() -> Codecs.decode(ALL.codec(), new byte[41])).hasMessageContaining("40 bytes, not 41");
+    }
+
+    @Test
+    void aSumThatPassesALongIsRejectedUnlessItComesBack() {
+        JobTester tester = tester(in -> in.window("w", Windows.tumbling(Duration.ofMillis(10)), ALL)
+                .map(window -> window.value().get("sum")));
+
+        List.of(Long.MAX_VALUE, 2L).forEach(value -> tester.send("in", "over", value.toString()));
+        List.of(Long.MAX_VALUE, 2L, -9L).forEach(value -> tester.send("in", "back", value.toString()));
+        tester.advanceTo(20);
+
+        assertThat(seen(tester, "out")).containsExactly("9223372036854775800@10");
+        assertThat(tester.rejects()).singleElement().asString().contains("9223372036854775809");
+    }
+
+    @Test
+    void inputFromBeforeTheSixthRulesStillWrapsAround() {
+        Aggregate<Long, Measures> old =
+                Rules.during(Rules.FIFTH, () -> Aggregate.measuring(Measure.sum("sum", Long::longValue)));
+
+        assertThat(old.add().apply(old.first().apply(Long.MAX_VALUE), 1L).get("sum"))
+                .isEqualTo(Long.MIN_VALUE);
     }
 }

@@ -73,7 +73,7 @@ public final class TotalsJob implements Job {
                 window.startMs(),
                 window.endMs(),
                 window.timeMs(),
-                window.value().get("hashes")));
+                window.value().exact("hashes").longValue()));
     }
 
     /// Half of all values are the first group's.
