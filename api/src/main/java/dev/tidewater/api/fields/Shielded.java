@@ -59,6 +59,9 @@ final class Shielded {
     }
 
     private static boolean hasOwnLookup(Object container) {
+        if (container instanceof RefusesNull) {
+            return false;
+        }
         try {
             Class<?> owner = container
                     .getClass()

@@ -29,6 +29,7 @@ final class JobLoader extends URLClassLoader {
     private final JobJar jar;
     private final CodeSource source;
     private final ClassHomes homes;
+    private final OrderRewriter orders;
 
     JobLoader(JobJar jar, ClassLoader engine, int rules) throws IOException {
         super(new URL[] {jar.path().toUri().toURL()}, engine);
@@ -36,6 +37,7 @@ final class JobLoader extends URLClassLoader {
         this.jar = jar;
         source = new CodeSource(getURLs()[0], (CodeSigner[]) null);
         homes = new ClassHomes(jar.index(), engine, rules);
+        orders = new OrderRewriter(rules);
     }
 
     @Override
@@ -57,8 +59,8 @@ final class JobLoader extends URLClassLoader {
         };
     }
 
-    private static byte[] rewrite(byte[] classFile) {
-        return DescriptorRewriter.rewrite(OrderRewriter.rewrite(classFile));
+    private byte[] rewrite(byte[] classFile) {
+        return DescriptorRewriter.rewrite(orders.rewrite(classFile));
     }
 
     @Override

@@ -7,7 +7,9 @@ import static java.lang.constant.ConstantDescs.CD_Set;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 
+import dev.tidewater.api.graph.Rules;
 import java.lang.classfile.Attributes;
+import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
@@ -26,8 +28,14 @@ import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Method;
 import java.util.Collections;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
 /// Changes a job's class so that its sets and maps have the same order in every process: its enums get their hash codes
@@ -50,25 +58,31 @@ final class OrderRewriter {
     private static final ClassFile FILES = ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS);
 
     private static final ClassDesc FIXED_ORDER = ClassDesc.of(FixedOrder.class.getName());
-    private static final ClassDesc STAND_IN = defineStandIn();
+    private static final ClassDesc LOOKUPS = ClassDesc.of(FixedOrderLookups.class.getName());
+    private static final ClassDesc LENIENT = defineLenient();
+    private static final ClassDesc STRICT = defineStrict();
 
-    private OrderRewriter() {}
+    private final ClassDesc standIn;
 
-    static byte[] rewrite(byte[] original) {
+    OrderRewriter(int rules) {
+        standIn = rules >= Rules.SIXTH ? STRICT : LENIENT;
+    }
+
+    byte[] rewrite(byte[] original) {
         try {
             ClassModel model = FILES.parse(original);
             boolean isAffected = StreamSupport.stream(model.constantPool().spliterator(), false)
                     .anyMatch(entry -> entry instanceof MemberRefEntry member
                             && (isReplaced(member) || isEnumConstructor(member)));
             return isAffected
-                    ? FILES.transformClass(model, ClassTransform.transformingMethods(OrderRewriter::rewrite))
+                    ? FILES.transformClass(model, ClassTransform.transformingMethods(this::rewrite))
                     : original;
         } catch (IllegalArgumentException e) {
             throw new LinkageError("a class file cannot be read: " + e.getMessage(), e);
         }
     }
 
-    private static void rewrite(MethodBuilder method, MethodElement element) {
+    private void rewrite(MethodBuilder method, MethodElement element) {
         if (element instanceof CodeModel before) {
             method.withCode(code -> {
                 before.forEach(each -> rewrite(code, each));
@@ -79,11 +93,11 @@ final class OrderRewriter {
         }
     }
 
-    private static void rewrite(CodeBuilder code, CodeElement element) {
+    private void rewrite(CodeBuilder code, CodeElement element) {
         switch (element) {
             case InvokeInstruction call
             when isReplaced(call.method()) ->
-                code.invokestatic(STAND_IN, call.name().stringValue(), call.typeSymbol());
+                code.invokestatic(standIn, call.name().stringValue(), call.typeSymbol());
             case InvokeInstruction call
             when isEnumConstructor(call.method()) ->
                 code.with(call).aload(0).invokestatic(FIXED_ORDER, "fixHash", MethodTypeDesc.of(CD_void, CD_Enum));
@@ -92,18 +106,16 @@ final class OrderRewriter {
                         call.bootstrapMethod(),
                         call.name().stringValue(),
                         call.typeSymbol(),
-                        call.bootstrapArgs().stream()
-                                .map(OrderRewriter::redirect)
-                                .toArray(ConstantDesc[]::new)));
+                        call.bootstrapArgs().stream().map(this::redirect).toArray(ConstantDesc[]::new)));
             default -> code.with(element);
         }
     }
 
     /// For a method reference, such as `Set::copyOf`.
-    private static ConstantDesc redirect(ConstantDesc constant) {
+    private ConstantDesc redirect(ConstantDesc constant) {
         return constant instanceof DirectMethodHandleDesc target && isReplaced(target.owner(), target.methodName())
                 ? MethodHandleDesc.ofMethod(
-                        DirectMethodHandleDesc.Kind.STATIC, STAND_IN, target.methodName(), target.invocationType())
+                        DirectMethodHandleDesc.Kind.STATIC, standIn, target.methodName(), target.invocationType())
                 : constant;
     }
 
@@ -121,7 +133,7 @@ final class OrderRewriter {
 
     /// Makes a subclass of [FixedOrder] that adds the overloads of `of`, each of which passes its arguments as an
     /// array.
-    private static ClassDesc defineStandIn() {
+    private static ClassDesc defineLenient() {
         ClassDesc name = ClassDesc.of(FixedOrder.class.getName() + "Overloads");
         byte[] bytes = FILES.build(name, type -> {
             type.withSuperclass(FIXED_ORDER);
@@ -133,6 +145,36 @@ final class OrderRewriter {
                 type.withMethodBody("of", map, flags, code -> passAsArray(code, map, "ofPairs"));
             }
         });
+        return define(name, bytes);
+    }
+
+    /// Makes a class with each of the replaced methods, which passes the lenient result through [FixedOrderLookups].
+    private static ClassDesc defineStrict() {
+        ClassDesc name = ClassDesc.of(FixedOrder.class.getName() + "Strict");
+        return define(
+                name,
+                FILES.build(
+                        name,
+                        strict -> Stream.of(Set.class, Map.class, Collectors.class)
+                                .flatMap(owner -> Stream.of(owner.getDeclaredMethods()))
+                                .filter(method -> REPLACED.contains(
+                                        method.getDeclaringClass().descriptorString() + method.getName()))
+                                .forEach(method -> addStrict(strict, method))));
+    }
+
+    private static void addStrict(ClassBuilder strict, Method method) {
+        MethodTypeDesc type = MethodType.methodType(method.getReturnType(), method.getParameterTypes())
+                .describeConstable()
+                .orElseThrow();
+        strict.withMethodBody(method.getName(), type, ClassFile.ACC_PUBLIC | ClassFile.ACC_STATIC, code -> {
+            IntStream.range(0, type.parameterCount()).forEach(code::aload);
+            code.invokestatic(LENIENT, method.getName(), type)
+                    .invokestatic(LOOKUPS, "strict", MethodTypeDesc.of(type.returnType(), type.returnType()))
+                    .areturn();
+        });
+    }
+
+    private static ClassDesc define(ClassDesc name, byte[] bytes) {
         try {
             MethodHandles.lookup().defineClass(bytes);
         } catch (IllegalAccessException e) {
