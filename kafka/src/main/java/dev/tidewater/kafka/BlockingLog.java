@@ -51,7 +51,7 @@ public final class BlockingLog implements AutoCloseable {
         return end(partition, Log::provenEnd);
     }
 
-    long end(Partition partition, BiFunction<Log, Partition, CompletableFuture<Long>> query) {
+    public long end(Partition partition, BiFunction<Log, Partition, CompletableFuture<Long>> query) {
         return await("the end of " + partition, query.apply(log, partition));
     }
 

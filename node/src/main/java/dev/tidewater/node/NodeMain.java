@@ -10,6 +10,7 @@ import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.coordinator.CoordinatorNode;
 import dev.tidewater.node.job.Hosting;
 import dev.tidewater.node.job.MigrationGate;
+import dev.tidewater.node.job.SeedCheck;
 import dev.tidewater.node.job.ZoneRulesVersion;
 import dev.tidewater.node.worker.WorkerNode;
 import java.io.IOException;
@@ -58,6 +59,10 @@ public final class NodeMain {
     private static BooleanSupplier start(Launch launch, Cluster cluster, Path data, Restart restart)
             throws IOException {
         if (launch.role() == Role.COORDINATOR) {
+            Retries.untilKafkaAnswers(cluster.kafka(), _ -> {
+                SeedCheck.demandWholeOrNone(cluster);
+                return cluster;
+            });
             onSignal(() -> LOG.info("Stopping"));
             return new CoordinatorNode(launch.name(), cluster, data, restart)::isReady;
         }

@@ -17,6 +17,7 @@ import dev.tidewater.fleet.proto.Score;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.job.JobCreation;
+import dev.tidewater.node.job.SeedCheck;
 import dev.tidewater.node.local.Blueprint;
 import dev.tidewater.node.local.LocalCluster;
 import dev.tidewater.node.local.Ports;
@@ -75,6 +76,8 @@ class SeederTest {
                             }))
                             .hasMessage("interrupted");
                 }
+                assertThatThrownBy(() -> SeedCheck.demandWholeOrNone(new Cluster(config)))
+                        .hasMessageContaining("has not finished");
                 Unchecked.run(() -> seeder.seed(new Shard(0, 2), PATIENCE));
                 assertThatThrownBy(() -> seeder.seed(Shard.ALL, PATIENCE)).hasMessageContaining("has been seeded");
             });
