@@ -24,7 +24,8 @@ public interface Codec<T> {
 
     /// Reads a value of state from bytes that it may keep and change, which spares a large value its copy. They are
     /// reused after the event or timer in hand, and changing them has no effect until the value is put back.
-    /// It is called only for a function whose stream goes straight to sinks, or is [KeyedStream#unguarded].
+    /// It is called only for a function whose stream goes straight to sinks, or is [KeyedStream#unguarded] and
+    /// leads to no value that is guarded.
     default T borrow(byte[] bytes, int offset, int length) {
         return decode(bytes, offset, length);
     }

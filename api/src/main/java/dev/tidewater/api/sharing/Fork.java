@@ -1,5 +1,6 @@
 package dev.tidewater.api.sharing;
 
+import dev.tidewater.api.graph.FixedWindows;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.graph.OwnTimers;
@@ -18,8 +19,10 @@ public final class Fork {
 
     private final Guarding guarding;
     private final int node;
+    private final int rules;
 
-    private Fork(Guarding guarding, int node) {
+    private Fork(Guarding guarding, int node, int rules) {
+        this.rules = rules;
         this.guarding = guarding;
         this.node = node;
     }
@@ -27,10 +30,10 @@ public final class Fork {
     /// That of the values which a node makes.
     public static Fork after(Graph graph, int node) {
         if (graph.unguarded().contains(node)) {
-            return new Fork(Guarding.NONE, node);
+            return new Fork(Guarding.NONE, node, graph.rules());
         }
         if (mayKeepWhatItEmits(graph.nodes().get(node)) && guardsAgainstReaders(graph, node)) {
-            return new Fork(Guarding.READERS_AND_EMITTER, node);
+            return new Fork(Guarding.READERS_AND_EMITTER, node, graph.rules());
         }
         return among(graph.readersOf(node).size(), graph.rules());
     }
@@ -38,15 +41,28 @@ public final class Fork {
     /// That of a value which its maker does not use again.
     public static Fork among(long readers, int rules) {
         if (readers < 2 || rules < Rules.FOURTH) {
-            return new Fork(Guarding.NONE, -1);
+            return new Fork(Guarding.NONE, -1, rules);
         }
-        return new Fork(rules == Rules.FOURTH ? Guarding.PARTLY : Guarding.READERS, -1);
+        return new Fork(rules == Rules.FOURTH ? Guarding.PARTLY : Guarding.READERS, -1, rules);
     }
 
     /// Whether a function's state may be read with `Codec.borrow`. Those bytes outlive a call, so a guard would
     /// take them for a constant.
     public static boolean allowsBorrowing(Graph graph, int node) {
-        return !guardsAgainstReaders(graph, node);
+        return !guardsAgainstReaders(graph, node) && (graph.rules() < Rules.SIXTH || !leadsToGuard(graph, node));
+    }
+
+    /// Whether anything that is made from a node's values is guarded within its stage.
+    private static boolean leadsToGuard(Graph graph, int node) {
+        return after(graph, node).isGuarded()
+                || graph.readersOf(node).stream().anyMatch(reader -> switch (reader) {
+                    // A window keeps only what its codec has written.
+                    case Node.Keyed keyed
+                    when keyed.function() instanceof FixedWindows<?, ?> windows -> windows.sharesValues();
+                    case Node.Keyed keyed when keyed.function() instanceof OwnTimers own && own.sharesValues() -> true;
+                    case Node.Keyed _, Node.Transform _ -> leadsToGuard(graph, reader.id());
+                    case Node.Source _, Node.Exchange _, Node.Sink _ -> false;
+                });
     }
 
     private static boolean guardsAgainstReaders(Graph graph, int node) {
@@ -72,8 +88,9 @@ public final class Fork {
         return switch (guarding) {
             case NONE -> () -> value;
             case PARTLY -> SharedValue.inPart(value);
-            case READERS -> SharedValue.whole(value);
-            case READERS_AND_EMITTER -> new EmittedValue<>(SharedValue.whole(value), node, Trials.ofThisThread());
+            case READERS -> SharedValue.whole(value, rules);
+            case READERS_AND_EMITTER ->
+                new EmittedValue<>(SharedValue.whole(value, rules), node, Trials.ofThisThread());
         };
     }
 }

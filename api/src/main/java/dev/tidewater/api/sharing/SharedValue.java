@@ -2,6 +2,7 @@ package dev.tidewater.api.sharing;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.api.graph.Rules;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -20,23 +21,25 @@ final class SharedValue<T> implements Handout<T> {
     /// An object whose parts before `next` have been remade.
     private static final class Remaking {
         final Noted noted;
-        final @Nullable Object shell;
+        final @Nullable Shell shell;
         final @Nullable Object[] parts;
         int next;
 
-        Remaking(Noted noted, Map<Object, Object> made) throws ReflectiveOperationException {
+        Remaking(Noted noted, @Nullable Shell shell, Map<Object, Object> made) {
             this.noted = noted;
-            shell = noted.newShell();
+            this.shell = shell;
             parts = noted.parts.clone();
             if (shell != null) {
-                made.put(noted.object, shell);
+                made.put(noted.object, shell.outer());
             }
         }
 
         Object finish(Map<Object, Object> made) throws ReflectiveOperationException {
             // One with no shell has been made meanwhile if its parts lead back to it.
-            if (shell != null || !made.containsKey(noted.object)) {
-                made.put(noted.object, noted.anatomy.finish(shell == null ? noted.object : shell, parts));
+            if (shell != null) {
+                noted.anatomy.finish(shell.inner(), parts);
+            } else if (!made.containsKey(noted.object)) {
+                made.put(noted.object, noted.anatomy.finish(noted.object, parts));
             }
             return requireNonNull(made.get(noted.object));
         }
@@ -55,8 +58,12 @@ final class SharedValue<T> implements Handout<T> {
     /// Under the fourth rules, the copy of a view was a collection of its own.
     private final boolean keepsViews;
 
-    private SharedValue(T value, List<Noted> watched, @Nullable List<Noted> surveyed, boolean keepsViews) {
-        this.keepsViews = keepsViews;
+    /// Before the sixth, a copy took no account of wrappers, of what comparators read, or of hashes within a circle.
+    private final boolean isExact;
+
+    private SharedValue(T value, List<Noted> watched, @Nullable List<Noted> surveyed, int rules) {
+        this.keepsViews = rules >= Rules.FIFTH;
+        this.isExact = rules >= Rules.SIXTH;
         this.value = value;
         this.watched = watched;
         this.surveyed = surveyed;
@@ -65,14 +72,14 @@ final class SharedValue<T> implements Handout<T> {
     /// Guards all of a value. A call that is being made again needs surveys, since only they find its constants.
     ///
     /// @throws IllegalArgumentException if a change to it could go unnoticed
-    static <T> SharedValue<T> whole(T value) {
+    static <T> SharedValue<T> whole(T value, int rules) {
         List<Noted> snapshot = Trials.ofThisThread().isRepeating() ? null : Snapshot.of(value);
         if (snapshot != null) {
-            return new SharedValue<>(value, snapshot, null, true);
+            return new SharedValue<>(value, snapshot, null, rules);
         }
         List<Noted> all = new Survey(value, List.of(), Natures::of).whole();
         all.forEach(Noted::noteCapacity);
-        return new SharedValue<>(value, all, all, true);
+        return new SharedValue<>(value, all, all, rules);
     }
 
     /// Guards what the fourth rules did: the objects that can be remade, as far as a survey reaches.
@@ -82,7 +89,7 @@ final class SharedValue<T> implements Handout<T> {
                     return anatomy == null ? Nature.Plain.IMMUTABLE : new Nature.Mutable(anatomy);
                 })
                 .reached();
-        return new SharedValue<>(value, all, all, false);
+        return new SharedValue<>(value, all, all, Rules.FOURTH);
     }
 
     private List<Noted> all() {
@@ -130,7 +137,7 @@ final class SharedValue<T> implements Handout<T> {
             return value;
         }
         try {
-            Map<Object, Views.View> views = keepsViews ? Views.among(all()) : new IdentityHashMap<>();
+            Map<Object, Views.View> views = keepsViews ? Views.among(all(), isExact) : new IdentityHashMap<>();
             Map<Object, Noted> stale = withHolders(objects, views);
             if (keepsViews) {
                 Aliases.refuseToSeparate(all(), stale.keySet(), views.keySet());
@@ -175,7 +182,9 @@ final class SharedValue<T> implements Handout<T> {
     private Object remake(Map<Object, Noted> stale, Map<Object, Views.View> views) throws ReflectiveOperationException {
         Map<Object, Object> made = new IdentityHashMap<>();
         Deque<Remaking> path = new ArrayDeque<>();
-        path.push(new Remaking(all().getFirst(), made));
+        List<Remaking> containers = new ArrayList<>();
+        boolean mayHaveCircle = false;
+        path.push(begin(all().getFirst(), stale, made));
         while (true) {
             Remaking top = path.element();
             if (top.next < top.parts.length) {
@@ -185,20 +194,37 @@ final class SharedValue<T> implements Handout<T> {
                 part = view == null ? part : view.backing();
                 Noted noted = stale.get(part);
                 if (noted == null || made.containsKey(part)) {
+                    mayHaveCircle |= noted != null;
                     top.parts[top.next++] = view == null
                             ? made.getOrDefault(part, part)
                             : view.of().apply(requireNonNull(made.get(part)));
                 } else if (path.size() > (long) stale.size() + MOST_REPEATS) {
                     throw new InstantiationException("its objects form a circle, and each needs the next to be made");
                 } else {
-                    path.push(new Remaking(noted, made));
+                    path.push(begin(noted, stale, made));
                 }
             } else {
                 Object finished = path.pop().finish(made);
+                if (top.noted.anatomy instanceof Contents && !(finished instanceof List)) {
+                    containers.add(top);
+                }
                 if (path.isEmpty()) {
+                    // Within a circle, an element may have been hashed or compared before it was whole.
+                    for (Remaking container : isExact && mayHaveCircle ? containers : List.<Remaking>of()) {
+                        container.finish(made);
+                    }
                     return finished;
                 }
             }
         }
+    }
+
+    private Remaking begin(Noted noted, Map<Object, Noted> stale, Map<Object, Object> made)
+            throws ReflectiveOperationException {
+        Shell shell = isExact ? Shell.exact(noted) : Shell.bare(noted);
+        if (isExact && shell != null && noted.anatomy instanceof Contents) {
+            Comparators.refuseToSeparate(shell.inner(), stale.keySet());
+        }
+        return new Remaking(noted, shell, made);
     }
 }

@@ -30,10 +30,12 @@ final class Views {
     private Views() {}
 
     /// For each view among a value's objects, the innermost of those objects that it shows.
-    static IdentityHashMap<Object, View> among(List<Noted> all) {
+    ///
+    /// @param keepsWrappers whether the copy of a wrapper is a wrapper too
+    static IdentityHashMap<Object, View> among(List<Noted> all, boolean keepsWrappers) {
         Set<Object> objects = Collections.newSetFromMap(new IdentityHashMap<>());
         all.forEach(noted -> objects.add(noted.object));
-        IdentityHashMap<Object, View> direct = direct(all);
+        IdentityHashMap<Object, View> direct = direct(all, keepsWrappers);
         IdentityHashMap<Object, View> views = new IdentityHashMap<>();
         direct.forEach((object, first) -> {
             for (View view = first; view != null; view = view.through(direct.get(view.backing()))) {
@@ -45,13 +47,17 @@ final class Views {
         return views;
     }
 
-    private static IdentityHashMap<Object, View> direct(List<Noted> all) {
+    private static IdentityHashMap<Object, View> direct(List<Noted> all, boolean keepsWrappers) {
         IdentityHashMap<Object, View> views = new IdentityHashMap<>();
         for (Noted noted : all) {
             if (isOfArray(noted.object)) {
                 views.put(noted.object, new View(wrappedBy(noted.object), array -> Arrays.asList((Object[]) array)));
             } else if (isWrapper(noted.object)) {
-                views.put(noted.object, new View(wrappedBy(noted.object), UnaryOperator.identity()));
+                views.put(
+                        noted.object,
+                        new View(
+                                wrappedBy(noted.object),
+                                copy -> keepsWrappers ? Shell.wrappedAs(noted.object, copy) : copy));
             }
             if (noted.object instanceof Map<?, ?> map && Anatomies.isOfJdk(map.getClass())) {
                 OF_MAPS.forEach(of -> views.put(of.apply(map), new View(map, copy -> of.apply((Map<?, ?>) copy))));

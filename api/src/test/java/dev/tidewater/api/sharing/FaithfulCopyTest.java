@@ -1,23 +1,30 @@
 package dev.tidewater.api.sharing;
 
+import static dev.tidewater.api.sharing.SharedValueTest.whole;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.api.graph.Rules;
 import java.nio.ByteBuffer;
 import java.time.DayOfWeek;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
@@ -64,7 +71,7 @@ class FaithfulCopyTest {
                         new Pair(days, Collections.unmodifiableSet(days)),
                         new Pair(bytes, ByteBuffer.wrap(bytes))))
                 .allSatisfy(pair -> assertThatIllegalArgumentException()
-                        .isThrownBy(SharedValue.whole(pair)::copy)
+                        .isThrownBy(whole(pair)::copy)
                         .withMessageContaining("change a copy")
                         .havingCause()
                         .withMessageContaining("may be a view of"));
@@ -73,7 +80,7 @@ class FaithfulCopyTest {
     @Test
     void norIsItOnceTheOriginalHasChanged() {
         List<String> items = new ArrayList<>(List.of("tea", "cup"));
-        var shared = SharedValue.whole(new Pair(items, items.subList(0, 1)));
+        var shared = whole(new Pair(items, items.subList(0, 1)));
         items.set(0, "first");
 
         assertThatIllegalArgumentException()
@@ -92,9 +99,8 @@ class FaithfulCopyTest {
                         new Pair(items, List.copyOf(items)),
                         new Pair(items, Collections.unmodifiableList(new ArrayList<>(items))),
                         new Pair(ByteBuffer.allocate(1), ByteBuffer.allocate(2))))
-                .allSatisfy(pair -> assertThat(SharedValue.whole(pair).copy())
-                        .isEqualTo(pair)
-                        .isNotSameAs(pair));
+                .allSatisfy(
+                        pair -> assertThat(whole(pair).copy()).isEqualTo(pair).isNotSameAs(pair));
     }
 
     @Test
@@ -105,7 +111,7 @@ class FaithfulCopyTest {
 
             Trials.run(
                     () -> {
-                        var shared = SharedValue.whole(Hashed.of(seed));
+                        var shared = whole(Hashed.of(seed));
                         shared.next().add(300, -1);
                         Hashed second = shared.next();
                         seen.set(second.toString() + second.add(seed, -2));
@@ -115,5 +121,70 @@ class FaithfulCopyTest {
             assertThat(seen)
                     .hasValue(Hashed.of(seed).toString() + Hashed.of(seed).add(seed, -2));
         }
+    }
+
+    @Test
+    void aWrapperKeepsTheComparatorAndTheBoundOfWhatItWraps() {
+        Map<String, Integer> zones = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        zones.put("Airport", 900);
+        Map<String, Integer> shielded = Collections.unmodifiableMap(zones);
+        Set<String> latest =
+                Collections.newSetFromMap(Collections.synchronizedMap(new LinkedHashMap<String, Boolean>() {
+                    @Override
+                    protected boolean removeEldestEntry(Map.Entry<String, Boolean> eldest) {
+                        return size() > 2;
+                    }
+                }));
+        latest.addAll(List.of("a", "b"));
+
+        Set<String> copy = whole(latest).copy();
+        copy.add("c");
+
+        assertThat(copy).containsExactly("b", "c");
+        assertThat(latest).containsExactly("a", "b");
+        assertThat(whole(shielded).copy().get("AIRPORT")).isEqualTo(900);
+        assertThatThrownBy(whole(shielded).copy()::clear).isInstanceOf(UnsupportedOperationException.class);
+        assertThat(SharedValue.whole(shielded, Rules.FIFTH).copy().get("AIRPORT"))
+                .as("a replay")
+                .isNull();
+    }
+
+    @Test
+    void aComparatorIsNotSeparatedFromWhatItReads() {
+        Map<String, Integer> kph = new HashMap<>(Map.of("a", 80));
+        Set<String> ranked =
+                new TreeSet<>(Comparator.<String, Integer>comparing(kph::get).reversed());
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(whole(new Pair(kph, ranked))::copy)
+                .havingCause()
+                .withMessageContaining("a comparator reads a java.util.HashMap");
+        assertThat(whole(ranked).copy()).isNotSameAs(ranked);
+    }
+
+    private static final class Invoice {
+        private final String id;
+        private final Set<Line> lines = new HashSet<>();
+
+        Invoice(String id) {
+            this.id = id;
+        }
+    }
+
+    private record Line(Invoice invoice) {
+        @Override
+        public int hashCode() {
+            return Objects.hashCode(invoice.id);
+        }
+    }
+
+    @Test
+    void anElementThatHashesByItsHolderIsFoundAgain() {
+        Invoice invoice = new Invoice("i1");
+        invoice.lines.add(new Line(invoice));
+
+        Invoice copy = whole(invoice).copy();
+
+        assertThat(copy.lines.add(new Line(copy))).isFalse();
     }
 }

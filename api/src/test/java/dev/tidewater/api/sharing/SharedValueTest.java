@@ -114,7 +114,7 @@ class SharedValueTest {
     @Test
     void whatNobodyChangedKeepsItsIdentity() {
         Order order = new Order(7, List.of(new Link()), new Link());
-        SharedValue<Order> shared = SharedValue.whole(order);
+        SharedValue<Order> shared = whole(order);
         assertThat(shared.next()).isSameAs(order);
 
         order.links.getFirst().amount = 5;
@@ -129,7 +129,7 @@ class SharedValueTest {
         Link link = new Link();
         Order order = new Order(1, List.of(), link);
         link.next.add(order);
-        SharedValue<Order> shared = SharedValue.whole(order);
+        SharedValue<Order> shared = whole(order);
         link.amount++;
 
         Order remade = shared.next();
@@ -210,7 +210,7 @@ class SharedValueTest {
         for (int i = 0; i < 30_000; i++) {
             head = new Pointing(head, new Link());
         }
-        SharedValue<Pointing> shared = SharedValue.whole(head);
+        SharedValue<Pointing> shared = whole(head);
         end.amount++;
 
         Pointing remade = shared.next();
@@ -223,11 +223,10 @@ class SharedValueTest {
 
     @Test
     void anInputsOwnObjectIsRefusedIfItsChangesCannotBeSeen() {
-        assertThat(inCall(() -> SharedValue.whole(new Pointing(List.of("a").iterator(), new Link()))))
+        assertThat(inCall(() -> whole(new Pointing(List.of("a").iterator(), new Link()))))
                 .hasMessageContainingAll("holds a java.util.", "unguarded()");
-        assertThat(inCall(() -> SharedValue.whole(new int[2_000_000])))
-                .hasMessageContainingAll("1000000", "unguarded()");
-        assertThat(inCall(() -> SharedValue.whole(Endless.at(0)))).hasMessageContaining("unguarded()");
+        assertThat(inCall(() -> whole(new int[2_000_000]))).hasMessageContainingAll("1000000", "unguarded()");
+        assertThat(inCall(() -> whole(Endless.at(0)))).hasMessageContaining("unguarded()");
     }
 
     @Test
@@ -246,7 +245,7 @@ class SharedValueTest {
 
     private static <T> void checkRefusedIfChanged(Supplier<T> maker, Consumer<T> change) {
         T value = maker.get();
-        SharedValue<T> shared = SharedValue.whole(value);
+        SharedValue<T> shared = whole(value);
         assertThat(shared.next()).isSameAs(value);
         change.accept(value);
         assertThatIllegalArgumentException().isThrownBy(shared::next).withMessageContaining("change a copy");
@@ -283,7 +282,7 @@ class SharedValueTest {
     @Test
     void aSubclassOfAnEntryIsGuarded() {
         Bucket last = new Bucket("b", null);
-        var shared = SharedValue.whole(new Bucket("a", last));
+        var shared = whole(new Bucket("a", last));
         last.getValue().add(2);
         assertThat(shared.next() + " " + shared.next().next).isEqualTo("a=[1] b=[1]");
     }
@@ -295,7 +294,7 @@ class SharedValueTest {
         List<String> items = new ArrayList<>();
         Map<String, Integer> prices = new TreeMap<>(Map.of("tea", 1));
         String[] notes = {"none"};
-        var shared = SharedValue.whole(new Basket(
+        var shared = whole(new Basket(
                 items,
                 prices,
                 notes,
@@ -332,7 +331,7 @@ class SharedValueTest {
     private static void checkInOwnCall(Object table) {
         assertThat(inCall(() -> {
                     Link own = new Link();
-                    var shared = SharedValue.whole(List.of(table, List.of(List.of(List.of(own)))));
+                    var shared = whole(List.of(table, List.of(List.of(List.of(own)))));
                     own.amount++;
                     List<Object> remade = shared.next();
                     assertThat(remade.getLast()).hasToString("[[[link 1000]]]");
@@ -353,7 +352,8 @@ class SharedValueTest {
 
     private static <T> void check(T value, Consumer<T> change, Function<T, String> show) {
         String before = show.apply(value);
-        List<SharedValue<T>> byRules = List.of(SharedValue.inPart(value), SharedValue.whole(value));
+        List<SharedValue<T>> byRules =
+                List.of(SharedValue.inPart(value), SharedValue.whole(value, Rules.FIFTH), whole(value));
         byRules.forEach(shared -> assertThat(shared.next()).isSameAs(value));
         for (int reader = 0; reader < 6; reader++) {
             T given = byRules.get(reader % 2).next();
@@ -361,5 +361,9 @@ class SharedValueTest {
             change.accept(given);
             assertThat(show.apply(given)).isNotEqualTo(before);
         }
+    }
+
+    static <T> SharedValue<T> whole(T value) {
+        return SharedValue.whole(value, Rules.NEWEST);
     }
 }

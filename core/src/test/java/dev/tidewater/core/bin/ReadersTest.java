@@ -23,6 +23,8 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadersTest {
     static final class Tariff {
@@ -144,8 +146,9 @@ class ReadersTest {
         }
     }
 
-    @Test
-    void theEnginesOwnBufferIsNotTakenForAConstant() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theEnginesOwnBufferIsNotTakenForAConstant(boolean isGuardedOnlyLater) {
         ValueState<Slice> last = new ValueState<>("last", new Views("bytes"));
         var stored = new KeyedFunction<String, String, Slice>() {
             @Override
@@ -161,7 +164,8 @@ class ReadersTest {
         };
 
         assertThat(outputsOf(in -> {
-                    var views = in.process("stored", stored);
+                    var emitted = in.process("stored", stored);
+                    var views = isGuardedOnlyLater ? emitted.unguarded().map(view -> view) : emitted;
                     for (String reader : List.of("x", "y")) {
                         views.map(view -> reader + view.array()[view.offset()]++)
                                 .sink(reader, Codecs.strings());
