@@ -93,3 +93,23 @@ and waits at that record until the doubt is settled.
 While a lane's timestamps are being overruled, it needs a leader and its output comes a little later. Confirmations and rulings are
 records in the lane, so every replay and `verify` come to the same times. A lane that has a backlog reads it once
 more to find such a record. Bridges have rules of their own.
+
+## The sixth rules
+
+[engine-1](bugs/engine-1.md), [engine-2](bugs/engine-2.md) and [J-7](bugs/J-7.md) showed that one clock could still misdate events. Only the options in bold were built.
+
+| Option | Verdict (reasoning) |
+|---|---|
+| Let a confirmation cap the backlog before it | No lane leaps, but the backlog's events still count late by the whole error. |
+| Have the leader move a slow lane on with rulings | The first event after a silence would count at the time of the one before. |
+| Take the error from a confirmation's own stamp | An append that waited for a broker looks like a clock that is ahead, and one worker's wrong clock would date events. |
+| **Take the error from a ruling's own stamp** | A ruling is asked for only once a clock is suspect. It needs no new record, and no new state in checkpoints. |
+| Give each machine one vote | Containers hide which nodes share a clock. |
+| **Keep the course against a node and one broker** | It is one rule for workers, the leader and the aggregator. |
+
+A ruling's *error* is its stamp less the time that it names, if that is over five seconds either way. A stamp that it settles loses that error if the result is no later than the ruling, and:
+
+- for a clock that is ahead, if the result is not behind the lane's largest stamp;
+- for a clock that is behind, if the stamp is behind the lane's largest, or within 15 s of the ruling's own. An older one may be from before the clock fell behind.
+
+Each of these comparisons with the lane or the ruling allows five seconds.

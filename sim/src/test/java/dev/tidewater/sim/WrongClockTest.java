@@ -3,12 +3,15 @@ package dev.tidewater.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Partitioning;
+import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.world.Machine;
 import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Events keep their true times, and windows go on closing, whichever one clock is wrong.
 @ParameterizedClass
@@ -126,5 +129,55 @@ class WrongClockTest {
         leader.setSkewMs(0);
 
         assertAllCountedWithin(100);
+    }
+
+    @Test
+    void aBacklogFromABrokerThatIsAheadCountsAtItsArrival() {
+        scene.cluster.workers().forEach(Node::kill);
+        scene.pass(100);
+        scene.sendFor(3);
+        scene.source.setClock(trueMs -> trueMs + 80_000);
+        scene.sendFor(90);
+        scene.startAll();
+        scene.sendFor(5);
+        scene.source.setClock(trueMs -> trueMs);
+        scene.sendFor(3);
+
+        assertAllCountedWithin(100);
+    }
+
+    @Test
+    void aBacklogTakesNoLaneAheadAfterTheClockIsSetRight() {
+        scene.killAll();
+        stepBroker(80_000, 90);
+        scene.startAll();
+        scene.pass(15);
+        int backlog = scene.sentMs.size();
+        scene.sendFor(3);
+        scene.pass(15);
+
+        assertThat(scene.eventsInWindows()).isEqualTo(scene.sent().size());
+        assertThat(scene.worstErrorMs(backlog)).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1_000})
+    void eventsCountAtTheirArrivalWhileABrokerIsBehind(int idleSeconds) {
+        scene.pass(idleSeconds);
+        stepBroker(-600_000, 30);
+        scene.sendFor(3);
+
+        assertAllCountedWithin(100);
+    }
+
+    @Test
+    void aBrokerThatLosesTimeInSmallStepsIsCorrectedWithinSeconds() {
+        long fromMs = scene.trueMs();
+        scene.source.setClock(trueMs -> fromMs + (trueMs - fromMs) / 2);
+        scene.sendFor(60);
+        scene.source.setClock(trueMs -> trueMs);
+        scene.sendFor(3);
+
+        assertAllCountedWithin(5_000 + 2 * GAP_MS);
     }
 }

@@ -1,5 +1,7 @@
 package dev.tidewater.testkit;
 
+import dev.tidewater.api.graph.Rules;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -8,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 /// Which time a record of a cluster's lane has, from the fifth rules on, if its stamp cannot be believed as it is.
 public final class LaneStamps {
     private static final long LONGEST_LEAP_MS = 5_000;
+    /// A ruling shows that a clock was behind for so long before it.
+    private static final long LATELY_MS = 15_000;
 
     /// What a record that Tidewater has signed says about the time.
     public sealed interface Word {
@@ -28,6 +32,12 @@ public final class LaneStamps {
             @Nullable Word word) {
         boolean fits(long knownMs) {
             return isStampedByBroker && stampMs - LONGEST_LEAP_MS <= knownMs;
+        }
+
+        /// How far ahead its word shows the stamping clock to be, or 0 if that is about right.
+        long errorMs() {
+            long aheadMs = word == null || !isStampedByBroker ? 0 : stampMs - word.timeMs();
+            return Math.abs(aheadMs) > LONGEST_LEAP_MS ? aheadMs : 0;
         }
     }
 
@@ -60,16 +70,29 @@ public final class LaneStamps {
 
     private OptionalLong judge(Entry next, SourceLane lane) {
         long leapMs = next.stampMs() - Math.max(0, Math.max(lane.timeMs(), lane.stampMs()));
-        if (!lane.checksStamps() || (next.isStampedByBroker() && leapMs <= (isClockWrong ? 0 : LONGEST_LEAP_MS))) {
+        boolean isSound = next.isStampedByBroker() && leapMs <= (isClockWrong ? 0 : LONGEST_LEAP_MS);
+        boolean corrects = lane.rulesForStamps() >= Rules.SIXTH;
+        boolean isSlow = corrects && (leapMs < -LONGEST_LEAP_MS || next.errorMs() < 0);
+        if (lane.rulesForStamps() < Rules.FIFTH || (isSound && !isSlow)) {
             return OptionalLong.of(next.stampMs());
         }
-        Word word = next.word() != null
-                ? next.word()
-                : words.firstAfter(next.offset(), later -> settles(later.word(), next))
-                        .map(Entry::word)
+        Entry settler = next.word() != null
+                ? next
+                : words.firstAfter(next.offset(), later -> settles(later, next, corrects))
                         .orElse(null);
-        if (word == null) {
+        if (settler == null) {
             return OptionalLong.empty();
+        }
+        Word word = Objects.requireNonNull(settler.word());
+        if (corrects && word instanceof Ruling) {
+            long errorMs = settler.errorMs();
+            long trueMs = next.stampMs() - errorMs;
+            boolean wasFast = errorMs > 0 && leapMs >= errorMs - LONGEST_LEAP_MS;
+            boolean wasSlow = errorMs < 0 && (leapMs < -LONGEST_LEAP_MS || word.timeMs() - trueMs <= LATELY_MS);
+            isClockWrong = true;
+            if ((wasFast || wasSlow) && next.fits(word.timeMs() + errorMs)) {
+                return OptionalLong.of(Math.min(trueMs, word.timeMs()));
+            }
         }
         if (next.fits(word.timeMs())) {
             return OptionalLong.of(next.stampMs());
@@ -80,10 +103,11 @@ public final class LaneStamps {
         return next.word() != null ? OptionalLong.of(ruling.timeMs()) : overruled(next, ruling);
     }
 
-    private static boolean settles(@Nullable Word word, Entry doubted) {
+    private static boolean settles(Entry later, Entry doubted, boolean corrects) {
+        Word word = later.word();
         return word instanceof Ruling ruling
                 ? doubted.offset() < ruling.beforeOffset()
-                : word != null && doubted.fits(word.timeMs());
+                : word != null && doubted.fits(word.timeMs()) && !(corrects && later.errorMs() < 0);
     }
 
     /// It takes the next stamp that the ruling covers and bears out, or else the ruling's time.

@@ -203,8 +203,8 @@ public final class SourceLane {
     }
 
     /// See [LaneStamps].
-    boolean checksStamps() {
-        return run.rules(ANY_KEY, timeMs()) >= Rules.FIFTH;
+    int rulesForStamps() {
+        return run.rules(ANY_KEY, timeMs());
     }
 
     /// That of the version which is in force at its time.

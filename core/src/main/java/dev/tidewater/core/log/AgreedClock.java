@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /// A wall time that no single clock can move. This machine, each broker and the other nodes have a vote each. The time
 /// is the log's while that is close to the median, and otherwise the median itself.
+///
+/// This machine may also run a broker, and then has two votes. Those alone do not take the time off a course that the
+/// other nodes still keep.
 public final class AgreedClock implements Clock {
     /// Clocks that differ by more contradict each other. Results depend on it, so only new rules may change it.
     public static final long TOLERANCE_MS = 5_000;
@@ -23,6 +26,8 @@ public final class AgreedClock implements Clock {
     private final Clock own;
     private final Log log;
     private final Peers peers;
+    /// The time less the monotonic clock, when it last agreed with the peers'.
+    private long courseMs = Long.MIN_VALUE / 2;
 
     public AgreedClock(Clock own, Log log, Peers peers) {
         this.own = own;
@@ -37,17 +42,51 @@ public final class AgreedClock implements Clock {
 
     @Override
     public long wallMs() {
+        long votedMs = votedMs();
+        Long startMs = peers.startMs;
+        if (startMs == null) {
+            return votedMs;
+        }
+        long peersMs = startMs + own.nowMs();
+        if (agree(votedMs, peersMs)) {
+            courseMs = startMs;
+            return votedMs;
+        }
+        return agree(courseMs, startMs) && mayBeOneMachines(votedMs) ? peersMs : votedMs;
+    }
+
+    /// Whether the peers are outvoted by what may be a single machine.
+    public boolean isContested() {
+        long votedMs = votedMs();
+        return !agree(votedMs, peersMs(votedMs)) && mayBeOneMachines(votedMs);
+    }
+
+    /// The peers' time, or `otherwiseMs` if they have told none.
+    public long peersMs(long otherwiseMs) {
+        Long startMs = peers.startMs;
+        return startMs == null ? otherwiseMs : startMs + own.nowMs();
+    }
+
+    private boolean mayBeOneMachines(long timeMs) {
+        return brokersMs().filter(brokerMs -> agree(brokerMs, timeMs)).count() < 2;
+    }
+
+    private long votedMs() {
         long ownMs = own.wallMs();
         long logMs = ownMs + log.clockOffsetMs();
-        Long startMs = peers.startMs;
-        long peersMs = startMs == null ? ownMs : startMs + own.nowMs();
+        long peersMs = peersMs(ownMs);
         if (agree(logMs, ownMs) && agree(logMs, peersMs)) {
             return logMs;
         }
         long medianMs = median(LongStream.concat(
-                startMs == null ? LongStream.of(ownMs) : LongStream.of(ownMs, peersMs),
-                log.clockOffsetsMs().values().stream().mapToLong(offsetMs -> ownMs + offsetMs)));
+                peers.startMs == null ? LongStream.of(ownMs) : LongStream.of(ownMs, peersMs), brokersMs()));
         return agree(logMs, medianMs) ? logMs : medianMs;
+    }
+
+    /// The times of the brokers that it has heard lately.
+    public LongStream brokersMs() {
+        long ownMs = own.wallMs();
+        return log.clockOffsetsMs().values().stream().mapToLong(offsetMs -> ownMs + offsetMs);
     }
 
     public static boolean agree(long oneMs, long otherMs) {

@@ -41,21 +41,26 @@ class OverruledStampTest {
         }
     }
 
-    private final Layout layout =
-            new Layout(Flow.graphOf(new Copying("job"), Map.of()), new JobSpec(1, 1, 1, 1, "secret", Map.of()));
-    private final Signer signer = new Signer(layout.spec());
     private final MemoryLogs logs = new MemoryLogs();
 
     @ParameterizedTest
     @CsvSource({
-        "20000, 20000, true",
-        "20000, 900000, false",
-        "894999, 894999, true",
-        "895000, 900000, true",
-        "895000, 895000, false"
+        "5, 20000, 20000, true",
+        "5, 20000, 900000, false",
+        "5, 894999, 894999, true",
+        "5, 895000, 900000, true",
+        "5, 895000, 895000, false",
+        "6, 20000, 19998, true",
+        "6, 20000, 20000, false",
+        "6, 894999, 894997, true",
+        "6, 895002, 900000, true",
+        "6, 895002, 895000, false"
     })
-    void theOutputHasTheStampOnlyIfTheRulingBearsItOut(long ruledMs, long sentMs, boolean passes, @TempDir Path scratch)
-            throws InterruptedException {
+    void theOutputHasTheStampOnlyIfTheRulingBearsItOut(
+            int rules, long ruledMs, long sentMs, boolean passes, @TempDir Path scratch) throws InterruptedException {
+        Layout layout = new Layout(
+                Flow.graphOf(new Copying("job"), Map.of()), new JobSpec(1, 1, 1, 1, "secret", Map.of(), rules));
+        Signer signer = new Signer(layout.spec());
         var ledger = logs.appender(layout.ledger(LANE), 0);
         LedgerCodec.append(ledger, new LedgerRecord.Term(1));
         LedgerCodec.append(

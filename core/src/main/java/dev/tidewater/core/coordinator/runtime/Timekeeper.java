@@ -11,8 +11,10 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Signer;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// The leader's part in keeping time. It gives the workers their vote in its [AgreedClock], tells them the outcome,
 /// rules on the stamps that they cannot confirm, and names the clocks that are outvoted.
@@ -24,6 +26,8 @@ public final class Timekeeper {
 
     /// How often the votes are counted while each worker sends one reading. Few workers are thus counted at each.
     private static final int COUNTS_PER_ROUND = 16;
+
+    private static final long PROBE_MS = 1_000;
 
     private record Reading(long wallMs, long heardMs) {
         long at(long nowMs) {
@@ -41,6 +45,8 @@ public final class Timekeeper {
     private final Map<String, Reading> readings = new TreeMap<>();
     private int uncounted;
     private long countedMs;
+    private final Every probes = new Every(PROBE_MS);
+    private @Nullable Long contestedSinceMs;
 
     public Timekeeper(Layout layout, Log log, Outbox outbox, Clock own, AgreedClock.Peers workers) {
         this.layout = layout;
@@ -65,20 +71,67 @@ public final class Timekeeper {
             uncounted = 0;
             countedMs = nowMs;
             readings.values().removeIf(each -> nowMs - each.heardMs() > READING_LIFE_MS);
-            workers.onTold(AgreedClock.median(readings.values().stream().mapToLong(each -> each.at(nowMs))), nowMs);
+            workers.onTold(voteOfWorkers(nowMs), nowMs);
+        }
+    }
+
+    /// Their median. Of two in the middle, it is the earlier unless only the later keeps the agreed time.
+    private long voteOfWorkers(long nowMs) {
+        long[] sorted = readings.values().stream()
+                .mapToLong(each -> each.at(nowMs))
+                .sorted()
+                .toArray();
+        long earlierMs = sorted[(sorted.length - 1) / 2];
+        long laterMs = sorted[sorted.length / 2];
+        long presentMs = agreed.wallMs();
+        return AgreedClock.agree(laterMs, presentMs) && !AgreedClock.agree(earlierMs, presentMs) ? laterMs : earlierMs;
+    }
+
+    /// Whether it knows the time well enough to tell it. After a step of all clocks, the workers' readings come one by
+    /// one. And if several workers lose against this machine and one broker, only other brokers can say who is
+    /// right.
+    private boolean isSure() {
+        if (!agreed.isContested()) {
+            contestedSinceMs = null;
+            return true;
+        }
+        long nowMs = own.nowMs();
+        contestedSinceMs = Objects.requireNonNullElse(contestedSinceMs, nowMs);
+        long workersMs = agreed.peersMs(0);
+        return AgreedClock.agree(workersMs, agreed.wallMs())
+                ? nowMs - contestedSinceMs > READING_LIFE_MS
+                : readings.values().stream()
+                                .filter(each -> AgreedClock.agree(each.at(nowMs), workersMs))
+                                .count()
+                        < 2;
+    }
+
+    /// Has each broker that leads a source's lane stamp a record, and so vote.
+    private void probe() {
+        if (probes.isDue(own.nowMs())) {
+            layout.lanes().stream()
+                    .filter(lane -> layout.goesByStamps(layout.stage(lane.stage())))
+                    .forEach(lane -> append(new Control.Tick(), lane));
+        }
+    }
+
+    private void append(Control control, LaneId lane) {
+        Appender appender = log.appender(layout.stage(lane.stage()).partition(lane.index()));
+        if (appender.appended() - appender.acknowledged() < MAX_UNACKNOWLEDGED) {
+            control.appendTo(appender, signer, lane);
         }
     }
 
     public void onReading(WorkerMessage.ClockReading reading) {
         countVote(reading);
+        if (!isSure()) {
+            probe();
+            return;
+        }
         long presentMs = agreed.wallMs();
         outbox.send(reading.writer().id(), new CoordinatorMessage.AgreedTime(presentMs));
         for (WorkerMessage.Doubt doubt : reading.doubts()) {
-            LaneId lane = doubt.lane();
-            Appender appender = log.appender(layout.stage(lane.stage()).partition(lane.index()));
-            if (appender.appended() - appender.acknowledged() < MAX_UNACKNOWLEDGED) {
-                new Control.Ruling(presentMs, doubt.beforeOffset()).appendTo(appender, signer, lane);
-            }
+            append(new Control.Ruling(presentMs, doubt.beforeOffset()), doubt.lane());
         }
     }
 

@@ -33,6 +33,13 @@ public final class WriterTime {
         return agreed.wallMs();
     }
 
+    /// The time that a writer may confirm. It is not the present if the leader has told of an earlier one.
+    public long vouchedMs() {
+        long presentMs = presentMs();
+        long leadersMs = agreed.peersMs(presentMs);
+        return AgreedClock.agree(presentMs, leadersMs) ? presentMs : Math.min(presentMs, leadersMs);
+    }
+
     public void heed(CoordinatorMessage.AgreedTime time) {
         leader.onTold(time.wallMs(), own.nowMs());
     }

@@ -223,6 +223,9 @@ public final class Cursor implements BinCursor, AutoCloseable {
             gap = e.getMessage();
         }
         boolean worked = quantum.isUsed();
+        if (stamps != null && isAtEnd()) {
+            stamps.onEnd(position);
+        }
         isReplaying = isReplaying && !isAtEnd();
         levelMs = isAtEnd() ? presentMs : levelMs;
         if (mayDefer && !isMidRecord && !quantum.remains() && !sending().isEmpty()) {
@@ -307,12 +310,14 @@ public final class Cursor implements BinCursor, AutoCloseable {
 
     /// The record with the stamp that counts, or null while that is not known.
     private @Nullable LogRecord dated(LogRecord record, long presentMs) {
-        if (stamps == null || stamps.passes(record, Math.max(timeMs(), order.stampMs()), presentMs)) {
+        if (stamps == null || stamps.passes(record, largestMs(), presentMs)) {
             return record;
         }
-        return upgrades.isLoadedThrough(timeMs())
-                ? stamps.dated(record, runner.rulesAt(timeMs()) >= Rules.FIFTH)
-                : null;
+        return upgrades.isLoadedThrough(timeMs()) ? stamps.dated(record, largestMs(), runner.rulesAt(timeMs())) : null;
+    }
+
+    private long largestMs() {
+        return Math.max(timeMs(), order.stampMs());
     }
 
     /// Takes the record as far as the budget and warm cells allow, and returns whether it is done. It can be resumed.

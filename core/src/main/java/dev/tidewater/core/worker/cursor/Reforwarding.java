@@ -2,7 +2,6 @@ package dev.tidewater.core.worker.cursor;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bridge.LaneReaders;
@@ -67,7 +66,7 @@ final class Reforwarding implements AutoCloseable {
         if (record == null || stamps.passes(record, largestMs, context.presentMs())) {
             return record;
         }
-        return stamps.dated(record, runner.rulesAt(largestMs) >= Rules.FIFTH);
+        return stamps.dated(record, largestMs, runner.rulesAt(largestMs));
     }
 
     private boolean forward(Bin bin, LogRecord record) {

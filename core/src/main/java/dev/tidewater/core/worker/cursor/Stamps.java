@@ -1,5 +1,6 @@
 package dev.tidewater.core.worker.cursor;
 
+import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.log.AgreedClock;
@@ -17,7 +18,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
-/// Keeps a single clock from moving a source's lane into the future.
+/// Keeps a single clock from misdating the records of a source's lane.
 ///
 /// A stamp is in doubt if it is the producer's, or leaps beyond the lane's largest so far. Its record then waits for
 /// the first later record that settles it: a [Control.Confirmation] of that stamp, or a [Control.Ruling] on its offset.
@@ -26,12 +27,20 @@ import org.jspecify.annotations.Nullable;
 /// A clock can also run away in small steps. So a ruling that contradicts its own stamp has the lane distrust every
 /// stamp that would move it on at all, until a confirmation or a ruling bears its own stamp out.
 ///
+/// From the sixth rules on, a stamp far behind the lane's largest is in doubt too. A ruling's own stamp shows how wrong
+/// the broker's clock is, and that error is taken off the stamps that it settles. The distrust then begins with the
+/// first of those, since a whole backlog may lie before the ruling.
+///
 /// If a lane has leapt all the same, an operator can put a [Rollback.Ceiling] on its records, which overrides all that.
 final class Stamps implements AutoCloseable {
     private static final long ASK_AGAIN_MS = 250;
     private static final long UNKNOWN = Long.MIN_VALUE;
 
-    private record Settler(long offset, Control control) {}
+    /// A stamp that is older than a ruling's by more may be from before the broker's clock fell behind.
+    private static final long SAME_CLOCK_MS = 15_000;
+
+    /// @param errorMs by how much its stamp is ahead of the time that it names, or 0 if the two agree
+    private record Settler(long offset, Control control, long errorMs) {}
 
     private final WriterContext context;
     private final LaneId lane;
@@ -44,11 +53,14 @@ final class Stamps implements AutoCloseable {
     /// Those that `forSettlers` has passed, in their order.
     private final Deque<Settler> settlers = new ArrayDeque<>();
 
+    private final Backlog backlog = new Backlog();
+
     /// The last record that was in doubt, with its time. Applying it moves the lane's time, and may have to be resumed.
     private long datedOffset = -1;
 
     private long datedMs;
     private boolean areDistrusted;
+    private boolean wasLastOld;
     private Control.@Nullable Ruling searchedUnder;
     private long confirmedOffset = -1;
     private long askedBefore = Offsets.BEFORE_ALL;
@@ -71,21 +83,43 @@ final class Stamps implements AutoCloseable {
 
     /// Whether the record's stamp is beyond doubt, given the lane's largest before it.
     boolean isSound(LogRecord record, long largestMs) {
-        return isBorneOut(record, areDistrusted ? largestMs - AgreedClock.TOLERANCE_MS : largestMs)
-                && rewinds.ceilingBelow(record.timestampMs(), record.offset()) == null;
+        return !isAhead(record, largestMs) && !isBehind(record, largestMs);
+    }
+
+    private boolean isAhead(LogRecord record, long largestMs) {
+        return !isBorneOut(record, areDistrusted ? largestMs - AgreedClock.TOLERANCE_MS : largestMs)
+                || rewinds.ceilingBelow(record.timestampMs(), record.offset()) != null;
+    }
+
+    private static boolean isBehind(LogRecord record, long largestMs) {
+        return record.timestampMs() + AgreedClock.TOLERANCE_MS < largestMs;
     }
 
     /// Whether the record can be applied as it is. Otherwise it has to be [#dated].
     boolean passes(LogRecord record, long largestMs, long presentMs) {
-        if (record.offset() == datedOffset || !isSound(record, largestMs)) {
+        if (record.offset() == datedOffset
+                || !isSound(record, largestMs)
+                || (settlerIn(record) instanceof Settler own && own.errorMs() < 0)) {
             return false;
         }
         if (record.timestampMs() > largestMs && !isBorneOut(record, presentMs) && mayAskAgain()) {
             askForRuling(record.offset());
         }
+        wasLastOld = isBehind(record, presentMs)
+                && (!record.key().isNull() || record.value().isNull());
         forSettlers.closeIfAtOrBefore(record.offset() + 1);
         forSoundStamps.close();
         return true;
+    }
+
+    /// For a cursor at its lane's end. If the last event or tick was old when it came, the broker's clock may be losing
+    /// time
+    /// in small steps, which a ruling would show.
+    void onEnd(long position) {
+        if (wasLastOld && mayAskAgain()) {
+            askForRuling(position);
+        }
+        wasLastOld = false;
     }
 
     /// @param record as it was applied, and so perhaps [#dated]
@@ -104,11 +138,14 @@ final class Stamps implements AutoCloseable {
 
     /// The record with the time that it is to have, or null while that is not known.
     ///
-    /// @param isChecked false under rules before the fifth, which believed every stamp
+    /// @param rules those before the fifth believed every stamp
     @Nullable
-    LogRecord dated(LogRecord record, boolean isChecked) {
+    LogRecord dated(LogRecord record, long largestMs, int rules) {
         if (record.offset() != datedOffset) {
-            long timeMs = isChecked ? timeOf(record) : record.timestampMs();
+            boolean corrects = rules >= Rules.SIXTH;
+            long timeMs = corrects || (rules == Rules.FIFTH && isAhead(record, largestMs))
+                    ? timeOf(record, largestMs, corrects)
+                    : record.timestampMs();
             if (rewinds.ceilingBelow(timeMs, record.offset()) instanceof Rollback.Ceiling(long topMs, long before)) {
                 timeMs = nextSoundMs(record.offset(), new Control.Ruling(topMs, before));
             }
@@ -121,64 +158,105 @@ final class Stamps implements AutoCloseable {
         return datedMs == record.timestampMs() ? record : new DatedRecord(record, datedMs);
     }
 
-    private long timeOf(LogRecord record) {
-        Control own = settlerIn(record);
-        return switch (own != null ? own : settlerOf(record)) {
-            case Control.Confirmation(long timeMs) -> isBorneOut(record, timeMs) ? record.timestampMs() : 0;
-            case Control.Ruling ruling when isBorneOut(record, ruling.timeMs()) -> record.timestampMs();
-            case Control.Ruling ruling -> own != null ? ruling.timeMs() : nextSoundMs(record.offset(), ruling);
-            case null, default -> UNKNOWN;
+    private long timeOf(LogRecord record, long largestMs, boolean corrects) {
+        Settler own = settlerIn(record);
+        Settler settler = own != null ? own : settlerOf(record, corrects);
+        if (settler == null) {
+            return UNKNOWN;
+        }
+        if (settler.control() instanceof Control.Confirmation(long timeMs)) {
+            return isBorneOut(record, timeMs) ? record.timestampMs() : 0;
+        }
+        Control.Ruling ruling = (Control.Ruling) settler.control();
+        long timeMs;
+        if (corrects && sharesError(record, largestMs, ruling, settler.errorMs())) {
+            timeMs = Math.min(record.timestampMs() - settler.errorMs(), ruling.timeMs());
+        } else if (isBorneOut(record, ruling.timeMs())) {
+            timeMs = record.timestampMs();
+        } else {
+            timeMs = own != null ? ruling.timeMs() : nextSoundMs(record.offset(), ruling);
+        }
+        areDistrusted |= corrects && timeMs != UNKNOWN;
+        return timeMs;
+    }
+
+    /// Whether a stamp fits between the lane's largest and a ruling, once the error of the ruling's own is taken off.
+    private static boolean sharesError(LogRecord record, long largestMs, Control.Ruling ruling, long errorMs) {
+        long correctedMs = record.timestampMs() - errorMs;
+        if (errorMs == 0 || !isBorneOut(record, ruling.timeMs() + errorMs)) {
+            return false;
+        }
+        return errorMs > 0
+                ? correctedMs + AgreedClock.TOLERANCE_MS >= largestMs
+                : isBehind(record, largestMs) || correctedMs + SAME_CLOCK_MS >= ruling.timeMs();
+    }
+
+    private @Nullable Settler settlerIn(LogRecord record) {
+        if (!Control.isIn(record)) {
+            return null;
+        }
+        return switch (Control.read(record.value(), context.signer(), lane)) {
+            case Control.Confirmation said -> new Settler(record.offset(), said, errorMs(record, said.timeMs()));
+            case Control.Ruling(long timeMs, long before) ->
+                new Settler(
+                        record.offset(),
+                        new Control.Ruling(timeMs, record.offset() < 0 ? before + Splice.SHIFT : before),
+                        errorMs(record, timeMs));
+            default -> null;
         };
     }
 
-    private @Nullable Control settlerIn(LogRecord record) {
-        Control control = Control.isIn(record) ? Control.read(record.value(), context.signer(), lane) : null;
-        if (record.offset() < 0 && control instanceof Control.Ruling(long timeMs, long beforeOffset)) {
-            return new Control.Ruling(timeMs, beforeOffset + Splice.SHIFT);
-        }
-        return control instanceof Control.Confirmation || control instanceof Control.Ruling ? control : null;
+    private static long errorMs(LogRecord record, long timeMs) {
+        return !record.isStampedByBroker() || AgreedClock.agree(record.timestampMs(), timeMs)
+                ? 0
+                : record.timestampMs() - timeMs;
     }
 
-    private @Nullable Control settlerOf(LogRecord record) {
+    private @Nullable Settler settlerOf(LogRecord record, boolean corrects) {
         settlers.removeIf(settler -> settler.offset() <= record.offset());
         for (Settler settler : settlers) {
-            if (settles(settler.control(), record)) {
-                return settler.control();
+            if (settles(settler, record, corrects)) {
+                return settler;
             }
         }
+        backlog.beginAt(record);
         for (LogRecord later; (later = forSettlers.peekAfter(record.offset())) != null; ) {
-            Control control = settlerIn(later);
-            if (control != null) {
-                settlers.add(new Settler(later.offset(), control));
-            }
+            Settler settler = settlerIn(later);
+            backlog.add(later);
             forSettlers.advance();
-            if (settles(control, record)) {
-                return control;
+            if (settler != null) {
+                settlers.add(settler);
+                if (settles(settler, record, corrects)) {
+                    return settler;
+                }
             }
         }
         if (forSettlers.isAtEnd()) {
-            ask(record);
+            ask(record, corrects);
         }
         return null;
     }
 
-    private static boolean settles(@Nullable Control control, LogRecord record) {
-        return switch (control) {
-            case Control.Confirmation(long timeMs) -> isBorneOut(record, timeMs);
+    private static boolean settles(Settler settler, LogRecord record, boolean corrects) {
+        return switch (settler.control()) {
+            case Control.Confirmation(long timeMs) ->
+                isBorneOut(record, timeMs) && !(corrects && settler.errorMs() < 0);
             case Control.Ruling ruling -> record.offset() < ruling.beforeOffset();
-            case null, default -> false;
+            default -> false;
         };
     }
 
     /// Only the leader contradicts a stamp, since this writer cannot tell whose clock is wrong.
-    private void ask(LogRecord record) {
-        if (record.offset() == confirmedOffset) {
+    private void ask(LogRecord record, boolean corrects) {
+        boolean isBrokerBehind = corrects && settlers.stream().anyMatch(settler -> settler.errorMs() < 0);
+        if (record.offset() == confirmedOffset && !isBrokerBehind) {
             return;
         }
-        long presentMs = context.presentMs();
-        if (isBorneOut(record, presentMs)) {
+        long vouchedMs = context.time().vouchedMs();
+        long timeMs = corrects ? backlog.believedThroughMs(vouchedMs) : vouchedMs;
+        if (isBorneOut(record, timeMs) && !isBrokerBehind) {
             confirmedOffset = record.offset();
-            new Control.Confirmation(presentMs).appendTo(context.log().appender(partition), context.signer(), lane);
+            new Control.Confirmation(timeMs).appendTo(context.log().appender(partition), context.signer(), lane);
         } else if (record.offset() >= askedBefore || mayAskAgain()) {
             askForRuling(forSettlers.position());
         }
