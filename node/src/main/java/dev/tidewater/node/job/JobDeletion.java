@@ -3,6 +3,7 @@ package dev.tidewater.node.job;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.kafka.FenceSelfTest;
+import dev.tidewater.kafka.TopicIdentity;
 import dev.tidewater.kafka.TopicSetup;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.UserError;
@@ -10,10 +11,11 @@ import dev.tidewater.state.savepoint.SavepointWriter;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,21 +51,35 @@ public final class JobDeletion {
                 .filter(name -> Optional.ofNullable(job.topics().get(name))
                         .filter(known -> known.id().equals(kafka.identify(name).id()))
                         .isPresent());
-        Stream<String> leftByResizes = IntStream.rangeClosed(
-                        1, Math.max(job.spec().incarnation() + 1, JobResize.incarnationAfter(job)))
-                .boxed()
-                .flatMap(incarnation -> JobResize.ownTopicsOf(layout, incarnation).stream())
-                .filter(name -> !job.topics().containsKey(name) && kafka.exists(name));
         return Stream.concat(
-                        Stream.concat(recorded, leftByResizes),
+                        Stream.concat(leftByResizes().stream(), recorded),
                         Stream.of(FenceSelfTest.topic(job.name()), job.name() + ".job")
                                 .filter(kafka::exists))
                 .toList();
     }
 
+    /// Those that the store or the record has for the job's other layouts.
+    private List<String> leftByResizes() {
+        Map<String, TopicIdentity> known =
+                new TreeMap<>(job.ofSuccessor().map(JobRecord::topics).orElse(Map.of()));
+        try (CheckpointStore files = store == null ? null : CheckpointStore.attach(store)) {
+            if (files != null && files.list(StoreClaim.FOLDER).contains(job.id())) {
+                known.putAll(new StoredAmendments(files).topicsOfAllLayouts());
+            }
+        } catch (IOException e) {
+            throw storeFailed(e);
+        }
+        known.keySet().removeAll(job.topics().keySet());
+        return StoredAmendments.leftOf(known, kafka);
+    }
+
     public void run() {
         new JobWrites(kafka, layout).demandStopped();
-        List<String> topics = topics();
+        // Only the store knows these, so they go before it.
+        List<String> leftovers = leftByResizes();
+        List<String> topics =
+                topics().stream().filter(name -> !leftovers.contains(name)).toList();
+        new TopicSetup(kafka).delete(leftovers);
         try (CheckpointStore files = store == null ? null : CheckpointStore.attach(store)) {
             if (files != null && files.list(StoreClaim.FOLDER).contains(job.id())) {
                 empty(files);
@@ -74,11 +90,15 @@ public final class JobDeletion {
                 files.removeIfEmpty();
             }
         } catch (IOException e) {
-            throw new UserError(
-                    "Cannot empty the store %s: %s. Give the command again, with --keep-store if it is lost for good."
-                            .formatted(store, e.getMessage()),
-                    e);
+            throw storeFailed(e);
         }
+    }
+
+    private UserError storeFailed(IOException cause) {
+        return new UserError(
+                "Cannot empty the store %s: %s. Give the command again, with --keep-store if it is lost for good."
+                        .formatted(store, cause.getMessage()),
+                cause);
     }
 
     /// This comes before the topics go, since only the ledger proves whose store it is.

@@ -1,6 +1,5 @@
 package dev.tidewater.node.job;
 
-import dev.tidewater.core.model.Annex;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
@@ -32,7 +31,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /// The steps of a resize that need the store or the job's record. Each blocks, and may be repeated by any leader.
 ///
@@ -144,21 +142,6 @@ public record JobResize(Cluster cluster, Topics topics) {
         return layout.topics().stream()
                 .filter(topic -> topic.use() == Topic.Use.SOURCE && !TopicClaims.isUsers(layout, topic))
                 .toList();
-    }
-
-    /// Those that no other incarnation uses.
-    static List<String> ownTopicsOf(Layout layout, int incarnation) {
-        int ending = layout.spec().ownTopic("").length();
-        Stream<String> annexes = layout.stages().stream()
-                .filter(layout::goesByStamps)
-                .map(source -> Annex.topicFor(layout.graph().name(), source.topic(), incarnation))
-                .filter(annex -> layout.topics().stream().map(Topic::name).noneMatch(annex::equals));
-        Stream<String> others = layout.topics().stream()
-                .filter(topic -> Set.of(Topic.Use.LEDGER, Topic.Use.PULSE, Topic.Use.EXCHANGE)
-                        .contains(topic.use()))
-                .map(topic ->
-                        JobSpec.numbered(topic.name().substring(0, topic.name().length() - ending), incarnation));
-        return Stream.concat(annexes, others).toList();
     }
 
     static int incarnationAfter(JobRecord job) {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record StoredAmendments(CheckpointStore store) {
     private static final String FOLDER = "amendments";
     private static final String MIGRATION = "migration.1";
+    private static final String TOPICS = "topics-";
 
     record Migrated(Migration migration, @Nullable Conversion conversion, String fingerprint) {
         JobRecord applyTo(JobRecord job) {
@@ -60,17 +61,36 @@ public record StoredAmendments(CheckpointStore store) {
         PackedJson.put(store, FOLDER, topicsOf(incarnation), new OwnTopics(topics));
     }
 
-    /// Those of them that are still there. One that somebody has made anew is another topic.
     List<String> ownTopicsLeft(int incarnation, Topics kafka) throws IOException {
-        return PackedJson.find(store, FOLDER, topicsOf(incarnation), OwnTopics.class).stream()
-                .flatMap(own -> own.topics().entrySet().stream())
+        return leftOf(topicsIn(topicsOf(incarnation)), kafka);
+    }
+
+    /// Those that are still there. One that somebody has made anew is another topic.
+    static List<String> leftOf(Map<String, TopicIdentity> known, Topics kafka) {
+        return known.entrySet().stream()
                 .filter(own -> kafka.isStill(own.getKey(), own.getValue()))
                 .map(Map.Entry::getKey)
                 .toList();
     }
 
+    Map<String, TopicIdentity> topicsOfAllLayouts() throws IOException {
+        Map<String, TopicIdentity> all = new HashMap<>();
+        for (String file : store.list(FOLDER)) {
+            if (file.startsWith(TOPICS)) {
+                all.putAll(topicsIn(file));
+            }
+        }
+        return all;
+    }
+
+    private Map<String, TopicIdentity> topicsIn(String file) throws IOException {
+        return PackedJson.find(store, FOLDER, file, OwnTopics.class)
+                .map(OwnTopics::topics)
+                .orElse(Map.of());
+    }
+
     private static String topicsOf(int incarnation) {
-        return "topics-" + incarnation + ".1";
+        return TOPICS + incarnation + ".1";
     }
 
     /// See [SinkRetention].

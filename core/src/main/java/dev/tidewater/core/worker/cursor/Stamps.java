@@ -97,9 +97,8 @@ final class Stamps implements AutoCloseable {
 
     /// Whether the record can be applied as it is. Otherwise it has to be [#dated].
     boolean passes(LogRecord record, long largestMs, long presentMs) {
-        if (record.offset() == datedOffset
-                || !isSound(record, largestMs)
-                || (settlerIn(record) instanceof Settler own && own.errorMs() < 0)) {
+        Settler own = settlerIn(record);
+        if (record.offset() == datedOffset || !isSound(record, largestMs) || (own != null && own.errorMs() < 0)) {
             return false;
         }
         if (record.timestampMs() > largestMs && !isBorneOut(record, presentMs) && mayAskAgain()) {
