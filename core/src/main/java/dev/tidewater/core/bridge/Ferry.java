@@ -289,7 +289,7 @@ public final class Ferry implements AutoCloseable {
                     decompressed,
                     record -> clock.stampOf(record, stamps),
                     stampMs -> arrears.onStamp(stampMs, clock.passedMs(), clock.presentMs()),
-                    gaps.guide(historyEnd)));
+                    gaps.guide(partitions, historyEnd)));
         }
     }
 

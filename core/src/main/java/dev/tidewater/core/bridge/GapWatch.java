@@ -39,8 +39,9 @@ final class GapWatch {
         this.levelMs = recorded.levelMs() > 0 ? recorded.levelMs() : Math.max(start.heardMs(), startMs);
     }
 
-    /// @param historyEnd what goes missing before this offset needs no consent
-    OutsideReader.Guide guide(long historyEnd) {
+    /// @param excusedTo what goes missing before this offset needs no consent
+    OutsideReader.Guide guide(int partition, long excusedTo) {
+        long historyEnd = Math.max(excusedTo, recorded.readTo().getOrDefault(partition, 0L));
         return new OutsideReader.Guide() {
             @Override
             public boolean passes(Gap gap) {

@@ -1,5 +1,8 @@
 package dev.tidewater.core.bridge;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -13,8 +16,19 @@ import java.util.stream.Stream;
 /// @param found those at which it has had to wait
 /// @param accepted those that the operator lets it pass
 /// @param levelMs it has read all that the topic held at this time, or 0 if that is not known
-public record Gaps(List<Gap> found, List<Gap> accepted, long levelMs) {
+/// @param readTo for each partition, how far it had read before an accepted loss made it begin again
+public record Gaps(
+        List<Gap> found,
+        List<Gap> accepted,
+        long levelMs,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<Integer, Long> readTo) {
     public static final Gaps NONE = new Gaps(List.of(), List.of(), 0);
+
+    Gaps(List<Gap> found, List<Gap> accepted, long levelMs) {
+        this(found, accepted, levelMs, Map.of());
+    }
 
     /// An accepted gap may grow until the bridge is past it.
     public boolean accepts(Gap gap) {
@@ -22,14 +36,22 @@ public record Gaps(List<Gap> found, List<Gap> accepted, long levelMs) {
     }
 
     Gaps plus(Gaps other) {
-        return new Gaps(latest(found, other.found), latest(accepted, other.accepted), Math.max(levelMs, other.levelMs));
+        Map<Integer, Long> furthest = new TreeMap<>(readTo);
+        other.readTo.forEach((partition, offset) -> furthest.merge(partition, offset, Math::max));
+        return new Gaps(
+                latest(found, other.found),
+                latest(accepted, other.accepted),
+                Math.max(levelMs, other.levelMs),
+                furthest);
     }
 
-    /// The same once a partition's offsets may name other records.
-    Gaps without(int partition) {
+    /// The same after a partition has gone back to an offset.
+    Gaps noFurtherThan(int partition, long offset) {
+        Map<Integer, Long> left = new TreeMap<>(readTo);
+        left.computeIfPresent(partition, (_, reached) -> Math.min(reached, offset));
         UnaryOperator<List<Gap>> others =
                 all -> all.stream().filter(gap -> gap.partition() != partition).toList();
-        return new Gaps(others.apply(found), others.apply(accepted), levelMs);
+        return new Gaps(others.apply(found), others.apply(accepted), levelMs, left);
     }
 
     private static List<Gap> latest(List<Gap> some, List<Gap> others) {

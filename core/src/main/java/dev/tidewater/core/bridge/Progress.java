@@ -99,12 +99,15 @@ public record Progress(
                 late,
                 waitingMs,
                 fenced,
-                knownGaps().without(partition));
+                knownGaps().noFurtherThan(partition, offset));
     }
 
     /// Goes back to earlier progress. The rollback that asks for this shuts out old ferries too.
+    /// What it has read since may be gone, and that needs no second consent.
     public Progress backTo(Progress then) {
-        return then.plus(new Progress(Map.of(), 0, 0, null, 0, null, null, null, fenced, null));
+        Gaps read = new Gaps(List.of(), List.of(), 0, knownGaps().readTo())
+                .plus(new Gaps(List.of(), List.of(), 0, offsets));
+        return then.plus(new Progress(Map.of(), 0, 0, null, 0, null, null, null, fenced, read));
     }
 
     public Progress plus(Progress other) {
