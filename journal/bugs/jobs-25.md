@@ -18,3 +18,5 @@ keys always come in one unsorted order, which is right today. The job's own key 
 `ToleratedFlawsTest.equalKeysWithLinkedSetsHaveEqualBytes` is expected to fail.
 
 **Ended in 0.5.0.** New jobs and all upgrades with such a key are refused, and an upgrade to a `List` finds the state. An existing job goes on, with the order as a part of its key. State that is already split is merged by the job's own `StateTable`, with `savepoint write --from` (`JobRestoreTest`).
+
+In 0.6.0 this rest counts as open again, and the test that is expected to fail is back. The argument above still holds.

@@ -99,6 +99,10 @@ public final class CuriousJob implements Job {
             case "avro" -> Codecs.decode(avro, Codecs.encode(avro, new Speed())).get(0);
             case "jackson" -> new ObjectMapper().version();
             case "json" -> new String(Codecs.encode(Codecs.json(Named.class), new Named(12)), UTF_8);
+            case "emoji" -> {
+                Class<Set> type = Set.class;
+                yield new String(Codecs.encode(Codecs.json(type), Set.of("\uD83D\uDE9A")), UTF_8);
+            }
             case "protobuf" -> {
                 Codec<Int32Value> codec = Codecs.protobuf(Int32Value.getDefaultInstance());
                 yield Codecs.decode(codec, Codecs.encode(codec, Int32Value.of(5))).getValue();

@@ -1,5 +1,6 @@
 package dev.tidewater.api;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tidewater.api.graph.Rules;
@@ -35,6 +36,7 @@ final class AvroCodec<T> implements Codec<T> {
     /// Release 0.1.0 stored what an exact reader refuses. Replays under the rules between have to refuse it again.
     private final boolean readsExactly;
     private final AvroNesting nesting;
+    private final boolean findsKeysByText;
     private final Set<String> textClasses;
 
     AvroCodec(Schema schema, GenericData model) {
@@ -49,6 +51,7 @@ final class AvroCodec<T> implements Codec<T> {
         readsExactly = !isStored || (rules > Rules.FIRST && rules < Rules.FIFTH);
         this.schema = schema;
         type = typeOf(schema);
+        findsKeysByText = rules >= Rules.SIXTH && AvroMaps.occurIn(schema);
         nesting = new AvroNesting(schema);
         textClasses =
                 model instanceof SpecificData && rules >= Rules.FOURTH ? AvroTrust.textClassesOf(schema) : Set.of();
@@ -147,7 +150,7 @@ final class AvroCodec<T> implements Codec<T> {
     private byte[] write(T value) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         try {
-            new AvroWriter<T>(schema, writing, rules)
+            new AvroWriter<T>(schema, writing, rules, isStored)
                     .write(value, EncoderFactory.get().directBinaryEncoder(bytes, null));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -195,7 +198,7 @@ final class AvroCodec<T> implements Codec<T> {
                     throw new IOException("a map has a key twice");
                 }
             }
-            return value;
+            return findsKeysByText ? Erasure.erase(requireNonNull(AvroMaps.byText(schema, value))) : value;
         } catch (IOException | AvroRuntimeException | IllegalArgumentException e) {
             if (!readsExactly) {
                 throw e instanceof IllegalArgumentException own

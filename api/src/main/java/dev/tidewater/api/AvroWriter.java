@@ -27,10 +27,14 @@ final class AvroWriter<T> extends SpecificDatumWriter<T> {
     /// Whether that goes for logical types and all kinds of text too.
     private final boolean thorough;
 
+    /// Whether it refuses a number or a `URI` that would come back as its text.
+    private final boolean keepsClasses;
+
     private int depth;
 
-    AvroWriter(Schema schema, SpecificData model, int rules) {
+    AvroWriter(Schema schema, SpecificData model, int rules, boolean isStored) {
         super(schema, model);
+        keepsClasses = isStored && rules >= Rules.SIXTH;
         thorough = rules >= Rules.FOURTH;
     }
 
@@ -70,6 +74,18 @@ final class AvroWriter<T> extends SpecificDatumWriter<T> {
             PlainCodecs.checkWhole(datum.toString());
         }
         super.writeString(datum, out);
+    }
+
+    @Override
+    protected void writeString(Schema schema, Object datum, Encoder out) throws IOException {
+        if (keepsClasses
+                && datum != null
+                && !(datum instanceof CharSequence)
+                && schema.getProp(SpecificData.CLASS_PROP) == null) {
+            throw new IllegalArgumentException("a %s would come back from an Avro string as text"
+                    .formatted(datum.getClass().getSimpleName()));
+        }
+        super.writeString(schema, datum, out);
     }
 
     /// Avro takes the first branch for a value's class. Only a time of day can have two, as an `int` and as a `long`.

@@ -1,7 +1,5 @@
 package dev.tidewater.api;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidewater.api.ExpiringCells.Cell;
 import dev.tidewater.api.graph.ExpiringStates;
 import dev.tidewater.api.graph.OwnTimers;
@@ -20,7 +18,7 @@ final class Expiring<K, I, O> implements KeyedFunction<K, I, O>, OwnTimers, Expi
     private final Map<String, ExpiringCells> cellsByName = new HashMap<>();
 
     /// For each timer, the name of the state and the entry that it watches.
-    private final Shelf<List<byte[]>> watched = new Shelf<>("tidewater.expiry", Codecs.listOf(Codecs.bytes()));
+    private final Shelf<List<byte[]>> watched = new Shelf<>(SHELF, Codecs.listOf(Codecs.bytes()));
 
     Expiring(KeyedFunction<K, I, O> function, List<TimeToLive> lives, boolean isOfFirstFormat) {
         this.function = function;
@@ -55,6 +53,11 @@ final class Expiring<K, I, O> implements KeyedFunction<K, I, O>, OwnTimers, Expi
         Map<String, Long> livesMs = new HashMap<>();
         cellsByName.forEach((name, cells) -> livesMs.put(name, cells.lifeMs()));
         return livesMs;
+    }
+
+    @Override
+    public boolean wrapsOwnTimers() {
+        return function instanceof OwnTimers;
     }
 
     @Override
@@ -93,12 +96,16 @@ final class Expiring<K, I, O> implements KeyedFunction<K, I, O>, OwnTimers, Expi
         }
     }
 
+    /// An upgrade may have dropped the timer's state, and with the last time to live the shelf too.
     private void expire(long tag, Context<K, O> context) {
         long ticket = tag - Long.MIN_VALUE;
-        List<byte[]> where = watched.get(context, ticket);
-        ExpiringCells cells = requireNonNull(cellsByName.get(Codecs.decode(Codecs.strings(), where.getFirst())));
-        Cell cell = context.get(cells.stored(), where.getLast());
-        if (cell == null || cell.ticket() != ticket) {
+        List<byte[]> where = watched.find(context, ticket);
+        if (where == null) {
+            return;
+        }
+        ExpiringCells cells = cellsByName.get(Codecs.decode(Codecs.strings(), where.getFirst()));
+        Cell cell = cells == null ? null : context.get(cells.stored(), where.getLast());
+        if (cells == null || cell == null || cell.ticket() != ticket) {
             watched.remove(context, ticket);
         } else if (cell.expiresMs() > context.timeMs()) {
             context.setTimer(cell.expiresMs(), tag);

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /// Values that a key keeps until a timer takes them. Each has a ticket, to use as that timer's tag.
 ///
@@ -40,6 +41,11 @@ final class Shelf<T> {
 
     T get(Context<?, ?> context, long ticket) {
         return requireNonNull(context.get(values, ticket));
+    }
+
+    @Nullable
+    T find(Context<?, ?> context, long ticket) {
+        return context.get(values, ticket);
     }
 
     void remove(Context<?, ?> context, long ticket) {

@@ -5,9 +5,12 @@ import static dev.tidewater.api.Jsons.read;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.api.graph.StateHistory;
 import dev.tidewater.api.graph.StoredJson;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -61,6 +64,30 @@ class AddedFieldsTest {
 
         assertThat(obstacles.get()).isEmpty();
         assertThat(formerly(obstacles)).hasSize(2);
+    }
+
+    static final class OpenAccount {
+        long cents = 5;
+    }
+
+    record Empty() {}
+
+    @Test
+    void aRestoredJobInheritsThatItsValuesMayLackAField() {
+        Graph open = Jobs.holding(Codecs.json(OpenAccount.class));
+        Graph strict = Jobs.holding(Codecs.json(Account.class));
+        StateHistory grown =
+                new StateHistory(open, () -> List.of(Jobs.holding(Codecs.json(Empty.class)), open), _ -> false);
+        StateHistory restored = new StateHistory(open, () -> List.of(open), grown.mixed(Set.of())::contains);
+        StateHistory emptied = new StateHistory(open, () -> List.of(open), grown.mixed(Set.of("p"))::contains);
+
+        assertThat(restored.obstaclesTo(strict, Set.of()))
+                .singleElement()
+                .asString()
+                .contains("has come to need cents");
+        assertThat(restored.mixed(Set.of())).containsExactly("p/s");
+        assertThat(emptied.obstaclesTo(strict, Set.of())).isEmpty();
+        assertThat(emptied.mixed(Set.of())).isEmpty();
     }
 
     @Test

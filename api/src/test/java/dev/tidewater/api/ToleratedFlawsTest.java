@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.tidewater.api.graph.CodecFlaws;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Rules;
+import dev.tidewater.testing.KnownBug;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
@@ -84,6 +85,14 @@ class ToleratedFlawsTest {
                         Codecs.encode(Codecs.json(ListedTags.class).forUse(Use.KEY), new ListedTags(List.of("b", "a"))))
                 .asString(UTF_8)
                 .isEqualTo("{\"all\":[\"b\",\"a\"]}");
+    }
+
+    @Test
+    @KnownBug(id = "jobs-25", failsWith = "the bytes of equal keys")
+    void equalKeysWithLinkedSetsHaveEqualBytes() {
+        assertThat(Jsons.written(Use.KEY, Tags.class, new Tags(new LinkedHashSet<>(List.of("b", "a")))))
+                .as("the bytes of equal keys")
+                .isEqualTo(Jsons.written(Use.KEY, Tags.class, new Tags(new LinkedHashSet<>(List.of("a", "b")))));
     }
 
     record ListedTags(List<String> all) {}

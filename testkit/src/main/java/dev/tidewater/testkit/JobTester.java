@@ -14,6 +14,7 @@ import dev.tidewater.api.graph.GraphChange;
 import dev.tidewater.api.graph.GraphShape;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.graph.PartitionKeys;
+import dev.tidewater.api.graph.StateHistory;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -86,9 +87,12 @@ public final class JobTester {
     /// @throws IllegalArgumentException with the command's reasons, if the version does not fit
     public void upgrade(Supplier<? extends Job> job, Map<String, String> params, String... dropState) {
         GraphChange change = new GraphChange(graph(), define(job, params), Set.copyOf(List.of(dropState)));
-        change.refusal(() -> GraphShape.timedBy(List.of(), versions)).ifPresent(reason -> {
-            throw new IllegalArgumentException(reason);
-        });
+        change.refusal(() -> GraphShape.timedBy(List.of(), versions))
+                .or(() -> GraphChange.refusalForState(new StateHistory(graph(), () -> versions, _ -> false)
+                        .obstaclesTo(change.declared(), change.dropped())))
+                .ifPresent(reason -> {
+                    throw new IllegalArgumentException(reason);
+                });
         checkReplay();
         Graph next = change.next();
         versions.add(next);

@@ -7,11 +7,17 @@ import java.util.Map;
 
 /// A keyed function some of whose states have a time to live.
 public interface ExpiringStates {
+    /// Begins the names of the states in which it notes what its timers watch.
+    String SHELF = "tidewater.expiry";
+
     /// Each time to live, by the name of its state.
     Map<String, Long> livesMs();
 
     /// The states as the job's function has declared them.
     List<State> declared();
+
+    /// Whether its function is a built-in one whose own timers count on its states.
+    boolean wrapsOwnTimers();
 
     /// A context as the job's function sees it, with the states that it declared.
     <K, O> Context<K, O> viewOf(Context<K, O> stored);

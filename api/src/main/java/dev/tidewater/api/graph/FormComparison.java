@@ -13,6 +13,8 @@ final class FormComparison {
     /// Where the bytes lie.
     enum Place {
         STATE,
+        /// State whose values may lack any part that the old form can do without.
+        MIXED_STATE,
         SOURCE_KEY,
         /// A stage begins a version only once its last sender has, so its old version may read what the new one sent.
         EXCHANGE
@@ -35,7 +37,7 @@ final class FormComparison {
         FormComparison comparison = new FormComparison(what, place);
         index(old, comparison.oldTypes);
         index(next, comparison.nextTypes);
-        comparison.compare("", old, next, place == Place.STATE);
+        comparison.compare("", old, next, place == Place.STATE || place == Place.MIXED_STATE);
         return comparison.obstacles.stream().distinct().toList();
     }
 
@@ -73,6 +75,12 @@ final class FormComparison {
                     && successor.addition() != Form.Addition.BY_DEFAULT) {
                 obstacles.add(
                         "%s has lost the default of %s, which stored values may need: put it back".formatted(what, at));
+            } else if (place == Place.MIXED_STATE
+                    && mayGrow
+                    && part.addition() != Form.Addition.NOWHERE
+                    && successor.addition() == Form.Addition.NOWHERE) {
+                obstacles.add(
+                        "%s has come to need %s, which stored values may lack: give it a default".formatted(what, at));
             } else {
                 compare(at, part.form(), successor.form(), mayGrow && !name.equals(Form.ENTRY_KEY));
             }

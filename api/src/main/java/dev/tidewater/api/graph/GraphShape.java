@@ -41,19 +41,21 @@ public record GraphShape(int version, String job, List<Stage> stages, List<Strin
     /// @param settings see [Settled]
     public record Operator(
             String name, int node, Map<String, Form> states, Map<String, String> settings, Timers timers) {
-        /// The engine's timers count on their states, so those can only go together.
+        /// A built-in operator's timers count on its states, so those can only go together.
         private List<String> droppable() {
             return Stream.concat(
                             Stream.of(name),
                             timers == Timers.ENGINE
                                     ? Stream.empty()
-                                    : states.keySet().stream().map(state -> name + "/" + state))
+                                    : states.keySet().stream()
+                                            .filter(state -> !isShelf(state))
+                                            .map(state -> name + "/" + state))
                     .toList();
         }
 
         private Operator without(Set<String> dropped) {
             Map<String, Form> kept = new TreeMap<>(states);
-            kept.keySet().removeIf(state -> dropped.contains(name + "/" + state));
+            kept.keySet().removeIf(state -> dropped.contains(name + "/" + state) || isShelf(state));
             return new Operator(name, node, kept, settings, timers);
         }
     }
@@ -63,10 +65,15 @@ public record GraphShape(int version, String job, List<Stage> stages, List<Strin
         NOBODY,
         /// The job's function, which may use any tag.
         FUNCTION,
-        /// A built-in operator or a time to live, for some tags or all. Those have states, which must stay.
+        /// Times to live and timeouts for the lowest tags, and the job's function for the rest.
+        EXPIRY,
+        /// A built-in operator. It has states, which must stay.
         ENGINE;
 
         static Timers of(KeyedFunction<?, ?, ?> function) {
+            if (function instanceof ExpiringStates expiring && !expiring.wrapsOwnTimers()) {
+                return EXPIRY;
+            }
             return function instanceof OwnTimers ? ENGINE : OwnTimers.hasOnTimer(function) ? FUNCTION : NOBODY;
         }
     }
@@ -194,6 +201,24 @@ public record GraphShape(int version, String job, List<Stage> stages, List<Strin
         return obstacles;
     }
 
+    private static boolean isShelf(String state) {
+        return state.startsWith(ExpiringStates.SHELF);
+    }
+
+    /// The states that go unasked, as `OPERATOR/STATE`, because their functions have lost their last time to live.
+    public static List<String> shelvesLost(Graph old, Graph next) {
+        List<String> kept = shelvesIn(next);
+        return shelvesIn(old).stream().filter(shelf -> !kept.contains(shelf)).toList();
+    }
+
+    private static List<String> shelvesIn(Graph version) {
+        return version.operators().stream()
+                .flatMap(operator -> operator.function().states().stream()
+                        .filter(state -> isShelf(state.name()))
+                        .map(state -> JobCodecs.nameOf(operator, state.name())))
+                .toList();
+    }
+
     /// What a restore can leave out.
     public List<String> droppable() {
         return stages.stream()
@@ -237,7 +262,13 @@ public record GraphShape(int version, String job, List<Stage> stages, List<Strin
 
     private static void compareOperators(
             Operator old, Operator next, Supplier<Set<String>> timed, List<String> obstacles) {
-        if (next.timers == Timers.ENGINE && mayHoldAnyTag(old, timed)) {
+        if ((next.timers == Timers.FUNCTION || next.timers == Timers.ENGINE) && mayHoldExpiry(old, timed)) {
+            obstacles.add(
+                    ("operator '%s' may still have the timers of a time to live or of timeouts, and would take them for its own:"
+                                    + " list Timeouts.STATE in its function's states(), or give the operator a new name")
+                            .formatted(old.name));
+        }
+        if ((next.timers == Timers.ENGINE || next.timers == Timers.EXPIRY) && mayHoldAnyTag(old, timed)) {
             obstacles.add(
                     ("the timers of operator '%s' may have any tag, and a time to live, timeouts or a built-in operator would take"
                                     + " some for its own: put that in a new operator, or remove the values with the function's timers")
@@ -273,25 +304,41 @@ public record GraphShape(int version, String job, List<Stage> stages, List<Strin
 
     /// The operators of the last version that may hold timers which the job's own functions have set. Those stay set
     /// when a function loses its `onTimer`, until the operator is dropped.
+    /// So do those of a time to live or of timeouts, for which it lists `OPERATOR/tidewater.expiry`.
     ///
     /// @param inherited the same for the state that the first version began with
     public static Set<String> timedBy(List<String> inherited, List<Graph> versions) {
         Set<String> timed = new TreeSet<>(inherited);
         Numbering before = versions.getFirst().numbering();
         for (Graph version : versions) {
-            timed.removeAll(version.numbering().droppedSince(before));
-            version.operators().stream()
-                    .filter(operator -> Timers.of(operator.function()) == Timers.FUNCTION)
-                    .forEach(operator -> timed.add(operator.name()));
+            dropTimers(timed, version.numbering().droppedSince(before));
+            for (Node.Keyed operator : version.operators()) {
+                switch (Timers.of(operator.function())) {
+                    case FUNCTION -> timed.add(operator.name());
+                    case EXPIRY -> timed.add(JobCodecs.nameOf(operator, ExpiringStates.SHELF));
+                    case ENGINE, NOBODY -> {}
+                }
+            }
             before = version.numbering();
         }
         return timed;
     }
 
+    /// Takes the operators that are dropped out of what [#timedBy] has given.
+    public static void dropTimers(Set<String> timed, Set<String> dropped) {
+        timed.removeIf(name -> dropped.contains(name.replace("/" + ExpiringStates.SHELF, "")));
+    }
+
+    private static boolean mayHoldExpiry(Operator operator, Supplier<Set<String>> timed) {
+        return operator.timers == Timers.EXPIRY
+                || (operator.timers == Timers.NOBODY
+                        && timed.get().contains(operator.name + "/" + ExpiringStates.SHELF));
+    }
+
     private static boolean mayHoldAnyTag(Operator operator, Supplier<Set<String>> timed) {
         return switch (operator.timers) {
             case FUNCTION -> true;
-            case ENGINE -> false;
+            case ENGINE, EXPIRY -> false;
             case NOBODY -> timed.get().contains(operator.name);
         };
     }

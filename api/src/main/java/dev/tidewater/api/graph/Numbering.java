@@ -48,6 +48,7 @@ public record Numbering(Map<String, Integer> operators, List<Integer> retired, M
         Map<String, Integer> numbers = new TreeMap<>(old.numbering().operators);
         List<Integer> retired = new ArrayList<>(old.numbering().retired);
         Map<String, Integer> drops = new TreeMap<>(old.numbering().drops);
+        List<String> shelves = GraphShape.shelvesLost(old, next);
         for (Node.Keyed operator : old.operators()) {
             boolean isDropped = dropped.contains(operator.name());
             if (isDropped) {
@@ -56,7 +57,7 @@ public record Numbering(Map<String, Integer> operators, List<Integer> retired, M
             }
             operator.function().states().stream()
                     .map(state -> JobCodecs.nameOf(operator, state.name()))
-                    .filter(state -> isDropped || dropped.contains(state))
+                    .filter(state -> isDropped || dropped.contains(state) || shelves.contains(state))
                     .forEach(state -> drops.merge(state, 1, Integer::sum));
         }
         for (Node.Keyed operator : next.operators()) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.databind.JavaType;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 /// Keeps hashes out of the order of sets and maps, since they differ between processes. One is read in the order of the
 /// JSON. It is written sorted, unless it is declared with an order of its own, as a `LinkedHashSet` or a `TreeMap` is.
 final class FixedOrder extends SimpleModule {
+    /// An attribute for a writer; see [dev.tidewater.api.graph.StoredJson#keepSetsPlain].
+    static final Object PLAIN_SETS = new Object();
+
     private static final JsonFormat.Feature SORTED = JsonFormat.Feature.WRITE_SORTED_MAP_ENTRIES;
 
     @Override
@@ -121,6 +125,9 @@ final class FixedOrder extends SimpleModule {
             for (Object element : set) {
                 ByteArrayOutputStream bytes = new ByteArrayOutputStream();
                 try (JsonGenerator apart = Mappers.SECOND.createGenerator(bytes)) {
+                    apart.configure(
+                            JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8.mappedFeature(),
+                            provider.getAttribute(PLAIN_SETS) != null);
                     super.serializeContents(Collections.singletonList(element), apart, provider);
                 }
                 texts.add(bytes.toString(UTF_8));

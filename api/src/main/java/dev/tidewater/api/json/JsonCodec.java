@@ -26,9 +26,9 @@ import org.jspecify.annotations.Nullable;
 /// JSON whose bytes depend on the value alone. What only the job reads back is stored as [Fields] instead.
 public final class JsonCodec<T> implements Codec<T> {
     /// @param mayBeStored whether a job's own codec may keep the bytes in a key or in state
-    private record Variant(int rules, @Nullable Use use, boolean mayBeStored) {
+    private record Variant(int rules, @Nullable Use use, boolean mayBeStored, boolean hasPlainSets) {
         Variant with(Use other) {
-            return new Variant(rules, other, other == Use.SOURCE && !TopicInput.isAsked());
+            return new Variant(rules, other, other == Use.SOURCE && !TopicInput.isAsked(), hasPlainSets);
         }
     }
 
@@ -53,7 +53,7 @@ public final class JsonCodec<T> implements Codec<T> {
     private final List<String> losses;
 
     public static <T> Codec<T> of(Class<T> valueClass) {
-        return of(valueClass, new Variant(Rules.ofCaller(), null, true));
+        return of(valueClass, new Variant(Rules.ofCaller(), null, true, StoredJson.hasPlainSets()));
     }
 
     @SuppressWarnings("unchecked")
@@ -87,6 +87,9 @@ public final class JsonCodec<T> implements Codec<T> {
         // A date that may be stored stays the number that it has always been.
         ObjectWriter untyped =
                 variant.mayBeStored ? mapper.writer(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS) : mapper.writer();
+        if (variant.hasPlainSets) {
+            untyped = untyped.withAttribute(FixedOrder.PLAIN_SETS, true);
+        }
         reader = variant.mayBeStored
                 ? mapper.readerFor(valueClass).withAttribute(ExactDates.IN_MILLISECONDS, true)
                 : mapper.readerFor(valueClass);

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /// @param formerLives the versions of earlier jobs whose times to live may still keep values stored
 /// @param timed the operators that may hold timers which functions of earlier jobs have set
 /// @param beginning null for the usual one
+/// @param mixed the states, as `OPERATOR/STATE`, whose values may lack fields; null if any may
 public record Restoration(
         String url,
         String savepoint,
@@ -30,7 +31,8 @@ public record Restoration(
         List<Revivals.Ended> formerLives,
         List<String> timed,
         Inheritance inheritance,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Beginning beginning) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Beginning beginning,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> mixed) {
     public Restoration(
             String url,
             String savepoint,
@@ -42,7 +44,19 @@ public record Restoration(
             List<Revivals.Ended> formerLives,
             List<String> timed,
             Inheritance inheritance) {
-        this(url, savepoint, timeMs, state, incarnation, dropped, reloaded, formerLives, timed, inheritance, null);
+        this(
+                url,
+                savepoint,
+                timeMs,
+                state,
+                incarnation,
+                dropped,
+                reloaded,
+                formerLives,
+                timed,
+                inheritance,
+                null,
+                null);
     }
 
     /// The savepoint's state, divided among the job's bins.
@@ -105,11 +119,39 @@ public record Restoration(
                 formerLives,
                 timed,
                 inherited,
-                beginning);
+                beginning,
+                mixed);
     }
 
     public Restoration with(Beginning inputs) {
         return new Restoration(
-                url, savepoint, timeMs, state, incarnation, dropped, reloaded, formerLives, timed, inheritance, inputs);
+                url,
+                savepoint,
+                timeMs,
+                state,
+                incarnation,
+                dropped,
+                reloaded,
+                formerLives,
+                timed,
+                inheritance,
+                inputs,
+                mixed);
+    }
+
+    public Restoration withMixed(@Nullable List<String> states) {
+        return new Restoration(
+                url,
+                savepoint,
+                timeMs,
+                state,
+                incarnation,
+                dropped,
+                reloaded,
+                formerLives,
+                timed,
+                inheritance,
+                beginning,
+                states);
     }
 }

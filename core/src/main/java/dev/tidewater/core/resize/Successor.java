@@ -73,7 +73,8 @@ public final class Successor {
                                 annexes,
                                 spec.firstSizes(),
                                 resizing),
-                        spec.beginning().lasting()));
+                        spec.beginning().lasting(),
+                        restored == null ? List.of() : restored.mixed()));
     }
 
     private static List<Long> startsIn(List<LanePlace> former, int lanes) {

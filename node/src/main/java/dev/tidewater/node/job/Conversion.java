@@ -1,5 +1,6 @@
 package dev.tidewater.node.job;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.core.model.JobVersion;
 import java.util.Map;
@@ -9,4 +10,9 @@ import java.util.Map;
 /// @param environment what its workers had, and it keeps
 /// @param version the newest at the time, whose JSON may stay in the state for good
 /// @param mendedJars for a later version's jar, the one that runs in its place, by their names in the store
-public record Conversion(JobEnvironment environment, JobVersion version, Map<String, String> mendedJars) {}
+/// @param hasPlainSets see [dev.tidewater.api.graph.StoredJson#keepSetsPlain]; false if release 0.5.0 migrated it
+public record Conversion(
+        JobEnvironment environment,
+        JobVersion version,
+        Map<String, String> mendedJars,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasPlainSets) {}

@@ -6,18 +6,24 @@ import dev.tidewater.core.model.Formats;
 /// What a job's record says about the surroundings of its code. They are the same on every machine.
 ///
 /// @param isOfFirstFormat see [dev.tidewater.api.Flow#graphOfFirstFormat]
-public record Hosting(JobEnvironment environment, boolean isOfFirstFormat) {
+/// @param hasPlainSets see [Conversion#hasPlainSets]
+public record Hosting(JobEnvironment environment, boolean isOfFirstFormat, boolean hasPlainSets) {
     /// That of a new job, and of the job's tests.
     public static final Hosting USUAL = new Hosting(JobEnvironment.FIXED, false);
 
     /// What this process started with. Release 0.1.0 let jobs see that.
     public static final JobEnvironment MACHINE = JobEnvironment.current();
 
+    public Hosting(JobEnvironment environment, boolean isOfFirstFormat) {
+        this(environment, isOfFirstFormat, isOfFirstFormat);
+    }
+
     static Hosting of(JobRecord job) {
         Conversion conversion = job.conversion();
         return new Hosting(
                 conversion == null ? JobEnvironment.FIXED : conversion.environment(),
-                job.spec().format() == Formats.FIRST || conversion != null);
+                job.spec().format() == Formats.FIRST || conversion != null,
+                conversion != null && conversion.hasPlainSets());
     }
 
     /// Sets the defaults of the whole process. Libraries note them when they are first used, so call this early.

@@ -9,12 +9,17 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.Instruction;
+import java.lang.classfile.Label;
+import java.lang.classfile.constantpool.MethodHandleEntry;
 import java.lang.classfile.constantpool.MethodRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
+import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LabelTarget;
 import java.lang.constant.ClassDesc;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
@@ -24,6 +29,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.jar.JarEntry;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Finds in a jar's class files what release 0.1.0 ran otherwise than this one does. A job's definition does not show
@@ -33,6 +40,7 @@ final class JarSurvey {
     private static final String API = CODECS.substring(0, CODECS.lastIndexOf('/') + 1);
 
     private final Set<String> jsonClasses = new TreeSet<>();
+    private final Set<String> openCallers = new TreeSet<>();
     private boolean usesJsonOrAvro;
     private @Nullable String shadowing;
 
@@ -66,23 +74,33 @@ final class JarSurvey {
     }
 
     private void survey(ClassModel type) {
+        String name = type.thisClass().asInternalName().replace('/', '.');
         for (PoolEntry constant : type.constantPool()) {
             usesJsonOrAvro |= isMethodOfCodecs(constant, "json") || isMethodOfCodecs(constant, "avro");
+            if (constant instanceof MethodHandleEntry handle && isMethodOfCodecs(handle.reference(), "json")) {
+                openCallers.add(name);
+            }
         }
-        type.methods().forEach(method -> method.code().ifPresent(this::survey));
+        type.methods().forEach(method -> method.code().ifPresent(code -> survey(code, name)));
     }
 
-    private void survey(CodeModel code) {
-        List<Instruction> all = code.elementStream()
-                .filter(Instruction.class::isInstance)
-                .map(Instruction.class::cast)
+    private void survey(CodeModel code, String caller) {
+        Set<Label> joins = code.elementStream()
+                .flatMap(element ->
+                        element instanceof BranchInstruction branch ? Stream.of(branch.target()) : Stream.empty())
+                .collect(Collectors.toSet());
+        List<CodeElement> all = code.elementStream()
+                .filter(element -> element instanceof Instruction
+                        || (element instanceof LabelTarget target && joins.contains(target.label())))
                 .toList();
         for (int i = 1; i < all.size(); i++) {
-            if (all.get(i) instanceof InvokeInstruction call
-                    && isMethodOfCodecs(call.method(), "json")
-                    && all.get(i - 1) instanceof ConstantInstruction argument
-                    && argument.constantValue() instanceof ClassDesc type) {
-                jsonClasses.add(type.descriptorString());
+            if (all.get(i) instanceof InvokeInstruction call && isMethodOfCodecs(call.method(), "json")) {
+                if (all.get(i - 1) instanceof ConstantInstruction argument
+                        && argument.constantValue() instanceof ClassDesc type) {
+                    jsonClasses.add(type.descriptorString());
+                } else {
+                    openCallers.add(caller);
+                }
             }
         }
     }
@@ -95,6 +113,11 @@ final class JarSurvey {
 
     boolean usesJsonOrAvro() {
         return usesJsonOrAvro;
+    }
+
+    /// The classes that call `Codecs.json` with a class that only running them would show.
+    Set<String> openCallers() {
+        return openCallers;
     }
 
     /// A class file of which the engine has another release. The engine's came first in 0.1.0, and the jar's does now.

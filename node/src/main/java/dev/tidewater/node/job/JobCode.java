@@ -8,6 +8,7 @@ import dev.tidewater.api.graph.CodecFlaws;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.api.graph.Rules;
+import dev.tidewater.api.graph.StoredJson;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.UserError;
@@ -159,6 +160,9 @@ public record JobCode(
             FixedOrder.fixCalendarHashes();
             ClassLoader loader = new JobLoader(jar, Job.class.getClassLoader(), rules);
             Rules.assign(rules, loader);
+            if (hosting.hasPlainSets()) {
+                StoredJson.keepSetsPlain(loader);
+            }
 
             Job job = JobEnvironment.callWith(loader, () -> onlyJob(loader, called));
             return new JobCode(job, fingerprint, hosting, loader, jar, rules);

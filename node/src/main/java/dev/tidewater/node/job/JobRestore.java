@@ -30,6 +30,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -174,17 +175,20 @@ public final class JobRestore implements AutoCloseable {
                         graph.name(),
                         replaced.spec().incarnation(),
                         replaced.topics().keySet());
+        Set<String> dropped =
+                former == null ? request.droppedState() : former.droppedFor(graph, request.droppedState());
         Restoration start = new Restoration(
-                request.url(),
-                savepoint.id(),
-                saved.timeMs(),
-                Restoration.FirstState.NONE,
-                incarnation,
-                request.droppedState().stream().sorted().toList(),
-                reloaded,
-                former == null ? List.of() : former.livesAt(saved.timeMs()),
-                former == null ? List.of() : former.timedAt(saved.timeMs(), request.droppedState()),
-                Restoration.Inheritance.NONE);
+                        request.url(),
+                        savepoint.id(),
+                        saved.timeMs(),
+                        Restoration.FirstState.NONE,
+                        incarnation,
+                        dropped.stream().sorted().toList(),
+                        reloaded,
+                        former == null ? List.of() : former.livesAt(saved.timeMs()),
+                        former == null ? List.of() : former.timedAt(saved.timeMs(), dropped),
+                        Restoration.Inheritance.NONE)
+                .withMixed(former == null ? List.of() : former.mixedAt(saved.timeMs(), dropped));
         Layout layout = handover.layoutOf(graph, sized, start);
         BinRunner.check(layout);
         BridgeChoices.demand(graph, topics);
@@ -203,7 +207,7 @@ public final class JobRestore implements AutoCloseable {
         StoreClaim.checkFree(storeOf(config));
 
         Optional<Restoration.FirstState> state =
-                divide(layout, List.of(code.identity(), params), storeOf(config), progress);
+                divide(layout, List.of(code.identity(), params), dropped, storeOf(config), progress);
         if (state.isEmpty()) {
             return null;
         }
@@ -255,17 +259,20 @@ public final class JobRestore implements AutoCloseable {
     /// State from the first release keeps its form, and the code its surroundings.
     private @Nullable Conversion conversion() {
         Conversion old = former == null ? null : former.job().conversion();
-        return old == null ? null : new Conversion(old.environment(), JobVersion.newestOf(List.of()), Map.of());
+        return old == null
+                ? null
+                : new Conversion(old.environment(), JobVersion.newestOf(List.of()), Map.of(), old.hasPlainSets());
     }
 
     /// Only the first part has a result, once all are done.
     private Optional<Restoration.FirstState> divide(
-            Layout layout, Object version, String url, Consumer<String> progress) throws IOException {
+            Layout layout, Object version, Set<String> dropped, String url, Consumer<String> progress)
+            throws IOException {
         Division.Part part = request.part();
         String plan = Checksums.sha256(Json.write(List.of(
                 savepoint.id(),
                 version,
-                new TreeSet<>(request.droppedState()),
+                new TreeSet<>(dropped),
                 part.count(),
                 layout.spec().beginning().moved(),
                 layout.stages().stream()
@@ -274,8 +281,7 @@ public final class JobRestore implements AutoCloseable {
         try (CheckpointStore store = CheckpointStore.open(url)) {
             RestoreParts parts = new RestoreParts(store, plan, part.count());
             parts.begin();
-            Division division =
-                    new Division(layout, store, request.droppedState(), Division.Means.ofProcess(request.scratch()));
+            Division division = new Division(layout, store, dropped, Division.Means.ofProcess(request.scratch()));
             if (parts.missing().contains(part.index())) {
                 progress.accept(
                         "Dividing %d items among %s".formatted(savepoint.job().items(), layout.spec()));

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.ServiceConfigurationError;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -34,7 +35,8 @@ public final class OldJob {
     /// What the newest version's jar shows.
     ///
     /// @param shadowing a class file of which the engine has another release
-    public record Contents(Graph graph, JsonUses json, Optional<String> shadowing) {}
+    /// @param openCallers see [JarSurvey#openCallers]
+    public record Contents(Graph graph, JsonUses json, Optional<String> shadowing, Set<String> openCallers) {}
 
     private final JobRecord job;
     private final Config config;
@@ -156,7 +158,8 @@ public final class OldJob {
             JobCode code = codeOf(newest, Rules.NEWEST);
             JarSurvey survey = new JarSurvey(code.jar());
             survey.makeJsonCodecs(code.loader());
-            return new Contents(code.graph(store.recipe(newest.id()).params()), uses, survey.shadowing());
+            return new Contents(
+                    code.graph(store.recipe(newest.id()).params()), uses, survey.shadowing(), survey.openCallers());
         });
     }
 
@@ -177,7 +180,7 @@ public final class OldJob {
                 mended == null || laterJar == null ? Map.of() : Map.of(laterJar, put(requireNonNull(mended.jar())));
         String fingerprint =
                 mended != null && isMended(JobVersion.newestOf(List.of())) ? mended.fingerprint() : job.fingerprint();
-        Conversion conversion = new Conversion(hosting.environment(), newest, jars);
+        Conversion conversion = new Conversion(hosting.environment(), newest, jars, hosting.hasPlainSets());
         return seen -> seen.migrated(migration, conversion, fingerprint);
     }
 

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /// A job's code, loaded from its savepoint with no cluster.
@@ -103,9 +104,21 @@ public final class SavedCode {
 
     /// The operators whose own timers a restore takes over.
     List<String> timedAt(long timeMs, Set<String> dropped) {
-        return checkAt(timeMs).timed().stream()
-                .filter(name -> !dropped.contains(name))
-                .toList();
+        Set<String> timed = checkAt(timeMs).timed();
+        GraphShape.dropTimers(timed, dropped);
+        return List.copyOf(timed);
+    }
+
+    /// See [dev.tidewater.core.model.Restoration#mixed].
+    List<String> mixedAt(long timeMs, Set<String> dropped) {
+        return checkAt(timeMs).history().mixed(dropped);
+    }
+
+    /// What a restore leaves out, if the operator names these.
+    Set<String> droppedFor(Graph next, Set<String> named) {
+        Set<String> dropped = new TreeSet<>(named);
+        dropped.addAll(GraphShape.shelvesLost(layout().graph(), next));
+        return dropped;
     }
 
     private UpgradeCheck checkAt(long timeMs) {

@@ -1,10 +1,13 @@
 package dev.tidewater.node.job;
 
+import dev.tidewater.api.graph.ExpiringStates;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.GraphChange;
 import dev.tidewater.api.graph.GraphShape;
 import dev.tidewater.api.graph.JobCodecs;
 import dev.tidewater.api.graph.Revivals;
+import dev.tidewater.api.graph.Rules;
+import dev.tidewater.api.graph.StateHistory;
 import dev.tidewater.api.graph.StoredJson;
 import dev.tidewater.core.coordinator.view.StatusView.UpgradesView;
 import dev.tidewater.core.model.JobVersion;
@@ -14,6 +17,7 @@ import dev.tidewater.node.job.VersionStore.Recipe;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -45,6 +49,8 @@ final class UpgradeCheck {
                 after != null && after.number() == versions.getLast().number() ? after.consent() : Consent.NONE;
         GraphChange change = new GraphChange(store.graph(versions.getLast()), next, Set.copyOf(consent.dropped()));
         change.refusal(this::timed)
+                .or(() -> refusalForEarlierNodes(change))
+                .or(() -> GraphChange.refusalForState(history().obstaclesTo(next, change.dropped())))
                 .or(() ->
                         GraphChange.refusalForState(store.obstaclesInStoredJson(old -> StoredJson.obstaclesToRestoring(
                                 old, next, change.next().numbering().droppedSince(old.numbering())))))
@@ -56,10 +62,34 @@ final class UpgradeCheck {
         return change;
     }
 
+    /// A node of an earlier release would reject each timer of an expiring state that is gone.
+    private static Optional<String> refusalForEarlierNodes(GraphChange change) {
+        return change.old().operators().stream()
+                .filter(operator ->
+                        change.declared().rules() < Rules.SIXTH && operator.function() instanceof ExpiringStates)
+                .flatMap(operator -> change.dropped().stream().filter(name -> name.startsWith(operator.name() + "/")))
+                .findFirst()
+                .map("Nodes before 0.6.0 cannot drop %s alone. Try again once all nodes run this release."::formatted);
+    }
+
+    /// The versions from before a migration need not load any more, and are judged by their JSON.
+    StateHistory history() {
+        return new StateHistory(
+                store.graph(versions.getLast()),
+                () -> versions.stream()
+                        .filter(store::storesFields)
+                        .map(store::graph)
+                        .toList(),
+                store::beganMixed);
+    }
+
     /// Refuses code that cannot start from a savepoint which was taken under the newest version at `timeMs`.
     void runForRestore(String fingerprint, Graph next, long timeMs, Consent consent, Set<String> dropped) {
         List<String> obstacles = GraphShape.of(store.graph(versions.getLast()))
                 .obstaclesToRestoring(GraphShape.of(next), this::timed, dropped);
+        if (obstacles.isEmpty()) {
+            obstacles = history().obstaclesTo(next, dropped);
+        }
         if (obstacles.isEmpty()) {
             obstacles = store.obstaclesInStoredJson(old -> StoredJson.obstaclesToRestoring(old, next, dropped));
         }

@@ -117,6 +117,17 @@ public final class VersionStore {
         return start == null ? List.of() : start.timed();
     }
 
+    /// Whether a state, named `OPERATOR/STATE`, may have come from a savepoint with values that lack fields.
+    boolean beganMixed(String state) {
+        Restoration start = job.spec().restoration();
+        return start != null && (start.mixed() == null || start.mixed().contains(state));
+    }
+
+    boolean storesFields(JobVersion version) {
+        return job.conversion() == null
+                || version.number() >= job.conversion().version().number();
+    }
+
     Recipe recipe(String id) {
         if (id.equals(JobVersion.FIRST_ID)) {
             return new Recipe(FORMAT, job.fingerprint(), null, job.params(), null, null);

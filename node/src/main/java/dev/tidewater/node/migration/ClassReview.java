@@ -56,11 +56,9 @@ final class ClassReview {
     /// What would part keys from their state, or reject good input.
     final Set<String> obstacles = new LinkedHashSet<>();
 
-    private record Visit(Type type, boolean isInSet) {}
-
     private final Set<Use> uses;
     private final boolean mayBeKey;
-    private final Set<Visit> seen = new HashSet<>();
+    private final Set<Type> seen = new HashSet<>();
 
     ClassReview(Class<?> type, JsonUses.Usage usage) {
         uses = usage.uses();
@@ -70,30 +68,25 @@ final class ClassReview {
         } else if (!usage.losses().isEmpty() && !uses.contains(Use.STORED)) {
             doubts.add("its JSON leaves out a field, so the job's own code can no longer encode it");
         }
-        visit(type, type.getSimpleName(), false);
+        visit(type, type.getSimpleName());
     }
 
-    private void visit(Type type, String place, boolean isInSet) {
+    private void visit(Type type, String place) {
         switch (type) {
-            case Class<?> raw when raw.isArray() -> visit(raw.componentType(), place, isInSet);
-            case Class<?> raw -> visit(raw, raw.getTypeParameters(), place, isInSet);
+            case Class<?> raw when raw.isArray() -> visit(raw.componentType(), place);
+            case Class<?> raw -> visit(raw, raw.getTypeParameters(), place);
             case ParameterizedType generic ->
-                visit((Class<?>) generic.getRawType(), generic.getActualTypeArguments(), place, isInSet);
-            case GenericArrayType array -> visit(array.getGenericComponentType(), place, isInSet);
-            case WildcardType any -> visit(any.getUpperBounds()[0], place, isInSet);
-            case TypeVariable<?> any
-            when seen.add(new Visit(any, isInSet)) -> visit(any.getBounds()[0], place, isInSet);
+                visit((Class<?>) generic.getRawType(), generic.getActualTypeArguments(), place);
+            case GenericArrayType array -> visit(array.getGenericComponentType(), place);
+            case WildcardType any -> visit(any.getUpperBounds()[0], place);
+            case TypeVariable<?> any when seen.add(any) -> visit(any.getBounds()[0], place);
             default -> {}
         }
     }
 
-    private void visit(Class<?> raw, Type[] arguments, String place, boolean isInSet) {
+    private void visit(Class<?> raw, Type[] arguments, String place) {
         boolean isSet = Set.class.isAssignableFrom(raw);
-        if (raw == String.class && isInSet && mayBeKey) {
-            doubts.add(
-                    place
-                            + " is text in a key's set. If it has a character beyond U+FFFF, such as an emoji, that key will not find its state");
-        } else if (isSet || Map.class.isAssignableFrom(raw)) {
+        if (isSet || Map.class.isAssignableFrom(raw)) {
             visitSetOrMap(raw, place, isSet);
         } else if (isLibrary(raw)) {
             if (!raw.isPrimitive() && !raw.isEnum() && !PLAIN.contains(raw) && !List.class.isAssignableFrom(raw)) {
@@ -101,11 +94,11 @@ final class ClassReview {
                         "%s is declared %s, whose value is now kept exactly or rejected. A long fraction, for one, is no longer a Double"
                                 .formatted(place, raw.getSimpleName()));
             }
-        } else if (!raw.isEnum() && seen.add(new Visit(raw, isInSet))) {
-            visitMembers(raw, isInSet);
+        } else if (!raw.isEnum() && seen.add(raw)) {
+            visitMembers(raw);
         }
         for (Type argument : arguments) {
-            visit(argument, place, isInSet || isSet);
+            visit(argument, place);
         }
     }
 
@@ -123,7 +116,7 @@ final class ClassReview {
         }
     }
 
-    private void visitMembers(Class<?> type, boolean isInSet) {
+    private void visitMembers(Class<?> type) {
         String name = type.getSimpleName();
         boolean isPlain = type.isRecord()
                 && Stream.<AnnotatedElement[]>of(
@@ -143,10 +136,10 @@ final class ClassReview {
         }
         Stream.ofNullable(type.getPermittedSubclasses())
                 .flatMap(Arrays::stream)
-                .forEach(each -> visit(each, each.getSimpleName(), isInSet));
+                .forEach(each -> visit(each, each.getSimpleName()));
         for (Field field : type.getDeclaredFields()) {
             if (!Modifier.isStatic(field.getModifiers()) && !Modifier.isTransient(field.getModifiers())) {
-                visitMember(field, field.getType(), field.getGenericType(), name + "." + field.getName(), isInSet);
+                visitMember(field, field.getType(), field.getGenericType(), name + "." + field.getName());
             }
         }
         for (Method method : type.getDeclaredMethods()) {
@@ -157,22 +150,21 @@ final class ClassReview {
                         method,
                         method.getReturnType(),
                         method.getGenericReturnType(),
-                        name + "." + method.getName() + "()",
-                        isInSet);
+                        name + "." + method.getName() + "()");
             }
         }
         if (type.getSuperclass() != null && type.getSuperclass() != Object.class && !type.isRecord()) {
-            visit(type.getGenericSuperclass(), name, isInSet);
+            visit(type.getGenericSuperclass(), name);
         }
     }
 
-    private void visitMember(AnnotatedElement member, Class<?> raw, Type type, String place, boolean isInSet) {
+    private void visitMember(AnnotatedElement member, Class<?> raw, Type type, String place) {
         if (Set.class.isAssignableFrom(raw) && mayBeKey && isCustomised(member)) {
             doubts.add(
                     place
                             + " is a key's set, whose @JsonFormat or @JsonInclude now applies. A key whose bytes that changes will not find its state");
         }
-        visit(type, place, isInSet);
+        visit(type, place);
     }
 
     private static boolean isCustomised(AnnotatedElement element) {

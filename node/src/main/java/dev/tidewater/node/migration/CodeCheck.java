@@ -44,6 +44,12 @@ final class CodeCheck {
                                         + " To keep the time of their copies, declare BridgeTime.arrival()"));
             }
         }
+        code.openCallers()
+                .forEach(caller -> doubts.put(
+                        "codecs:" + nameOf(caller),
+                        Set.of(
+                                "it passes a variable to Codecs.json, so only the classes that it passes while the job is defined have been checked."
+                                        + " Name any other in a call of its own, such as Codecs.json(Basket.class)")));
         code.shadowing()
                 .ifPresent(file -> doubts.put(
                         LIBRARIES,

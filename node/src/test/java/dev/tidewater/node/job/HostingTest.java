@@ -158,6 +158,14 @@ class HostingTest {
     }
 
     @Test
+    void aSetInAKeyKeepsTheBytesUnderWhichItsStateIsStored() {
+        Hosting migratedByRelease5 = new Hosting(JobEnvironment.FIXED, true, false);
+
+        assertThat(ask(load(new Hosting(JobEnvironment.FIXED, true)), "emoji")).isEqualTo("[\"🚚\"]");
+        assertThat(ask(load(migratedByRelease5), "emoji")).isEqualTo("[\"\\uD83D\\uDE9A\"]");
+    }
+
+    @Test
     void aSurveyFindsTheJarsCodecsAndItsCopyOfAnEnginesLibrary() {
         JarSurvey survey = new JarSurvey(plain);
         JsonUses uses = new JsonUses();
@@ -167,6 +175,7 @@ class HostingTest {
         });
 
         assertThat(survey.usesJsonOrAvro()).isTrue();
+        assertThat(survey.openCallers()).singleElement().asString().contains("CuriousJob");
         assertThat(survey.shadowing()).isPresent();
         assertThat(uses.byClass()).isNotEmpty();
     }

@@ -122,6 +122,17 @@ class CodeCheckTest {
     }
 
     @Test
+    void aCallWithAVariableNeedsTheOperatorsWord() {
+        CodeCheck check = new CodeCheck(
+                new OldJob.Contents(
+                        graph(inSource(Plain.class)), new JsonUses(), Optional.empty(), Set.of("shop.Helper")),
+                List.of());
+
+        assertThatThrownBy(() -> check.demand(Set.of())).hasMessageEndingWith("--convert codecs:shop.Helper");
+        check.demand(Set.of("codecs:shop.Helper"));
+    }
+
+    @Test
     void aBridgeChangesItsTimeOnlyOnTheOperatorsWordOrTheJobs() {
         Consumer<Flow> undeclared = flow -> flow.bridge("feed", TEXT, TEXT);
         assertThatThrownBy(() -> check(undeclared)).hasMessageEndingWith("--convert bridge:feed");
@@ -175,6 +186,7 @@ class CodeCheckTest {
     private static void check(Consumer<Flow> definition, String... converted) {
         JsonUses uses = new JsonUses();
         Graph graph = uses.during(() -> graph(definition));
-        new CodeCheck(new OldJob.Contents(graph, uses, Optional.empty()), List.of()).demand(Set.of(converted));
+        new CodeCheck(new OldJob.Contents(graph, uses, Optional.empty(), Set.of()), List.of())
+                .demand(Set.of(converted));
     }
 }
