@@ -218,7 +218,9 @@ public final class JobRestore implements AutoCloseable {
         new SharedTables(topics, layout).restore(savepoint, progress);
         JobSpec spec = layout.spec()
                 .withOthersTopics(othersTopics)
-                .loading(loadedEnds(layout, topics, handover))
+                .loading(fresh(JobCreation.loadedEnds(layout.graph(), topics), layout, handover))
+                .withHistoryEnds(
+                        fresh(JobCreation.endsOf(layout.spec().startOffsets().keySet(), topics), layout, handover))
                 .restoredBy(handover.completed(layout, state.get()));
         JobRecord draft = new JobRecord(
                 JobRecord.VERSION,
@@ -245,9 +247,8 @@ public final class JobRestore implements AutoCloseable {
                 : replaced.amend(topics, newest -> newest.id().equals(replaced.id()) ? draft : newest);
     }
 
-    /// A keyed table that the former job read is in the state already, unless it is reloaded.
-    private static Map<String, List<Long>> loadedEnds(Layout layout, Topics topics, Handover handover) {
-        Map<String, List<Long>> ends = JobCreation.loadedEnds(layout.graph(), topics);
+    /// Leaves out the topics in which the job goes on from the former one's place.
+    private static Map<String, List<Long>> fresh(Map<String, List<Long>> ends, Layout layout, Handover handover) {
         handover.continuedBy(layout).forEach(input -> ends.remove(input.name()));
         return ends;
     }

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 /// @param handoffs the tenures that were released, one for each bin
 /// @param fellBack those of them that were not cut at an agreed time
 /// @param trimmedLedgers the lanes whose older tenures could not be checked, since their ledgers no longer hold them
+/// @param unjudged what it has had to take on trust of the job's tables
 /// @param findings the first fault of each bin in each sink, earliest first
 public record Verdict(
         long inputs,
@@ -27,6 +28,7 @@ public record Verdict(
         long handoffs,
         long fellBack,
         int trimmedLedgers,
+        List<String> unjudged,
         List<Finding> findings) {
     private static final int SHOWN_FINDINGS = 10;
 
@@ -48,6 +50,7 @@ public record Verdict(
                     "%,14d ledgers are trimmed, and tenures that had ended by then are not checked%n",
                     trimmedLedgers));
         }
+        unjudged.forEach(what -> text.append("Not judged: ").append(what).append('\n'));
         findings.stream()
                 .limit(SHOWN_FINDINGS)
                 .forEach(finding -> text.append(finding).append('\n'));
@@ -76,6 +79,7 @@ public record Verdict(
         private final Map<String, Long> outputs = new TreeMap<>();
         private final Map<String, Long> comparedFromMs = new TreeMap<>();
         private final List<Finding> findings = new ArrayList<>();
+        private final List<String> unjudged = new ArrayList<>();
         private long inputs;
         private long forwards;
         private long tenures;
@@ -85,6 +89,10 @@ public record Verdict(
 
         synchronized void add(Finding finding) {
             findings.add(finding);
+        }
+
+        synchronized void unjudged(String what) {
+            unjudged.add(what);
         }
 
         synchronized void inputs(long count) {
@@ -130,6 +138,7 @@ public record Verdict(
                     handoffs,
                     fellBack,
                     trimmedLedgers,
+                    List.copyOf(unjudged),
                     ordered);
         }
     }

@@ -176,6 +176,12 @@ public final class Verifier {
                         check.run();
                         return true;
                     }));
+            if (shard.has(0)) {
+                second.start(() -> {
+                    TableRowsCheck.run(scope);
+                    return true;
+                });
+            }
             second.join();
         }
         return scope.verdict().build();

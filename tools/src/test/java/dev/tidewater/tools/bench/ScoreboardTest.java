@@ -24,7 +24,7 @@ class ScoreboardTest {
                 engine,
                 "",
                 Map.of("scores_p99_ms", p99Ms),
-                new Verdict(1, Map.of(), Map.of(), 0, 0, 0, 0, 0, List.of(findings)),
+                new Verdict(1, Map.of(), Map.of(), 0, 0, 0, 0, 0, List.of(), List.of(findings)),
                 List.of(new Phase("steady", 100, 110)),
                 Map.of(
                         "scores",

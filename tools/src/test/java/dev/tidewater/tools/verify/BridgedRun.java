@@ -36,9 +36,14 @@ final class BridgedRun {
     }
 
     BridgedRun(int format, Migration migration) {
-        layout = new Layout(
+        this(new Layout(
                 Flow.graphOf(new Echo("job"), Map.of()),
-                new JobSpec(1, 1, 1, 1, "secret", Map.of("in", List.of(0L)), format).after(migration));
+                new JobSpec(1, 1, 1, 1, "secret", Map.of("in", List.of(0L)), format).after(migration)));
+    }
+
+    /// The same for another job.
+    BridgedRun(Layout layout) {
+        this.layout = layout;
         for (LaneId lane : layout.lanes()) {
             LedgerCodec.append(logs.appender(layout.ledger(lane), 0), new LedgerRecord.Term(1));
             LedgerCodec.append(
