@@ -508,4 +508,40 @@ class DashboardTest {
                 "return getComputedStyle(document.querySelector(arguments[0])).backgroundColor",
                 "[data-worker=" + worker + "]");
     }
+
+    @Test
+    void aFailedCommandsErrorOutlastsALostConnection() {
+        leader.refuses = true;
+        open();
+        browser.click("#rebalance");
+        browser.expect("#failure");
+        leader.answers = false;
+        browser.expect("#cluster.stale");
+        leader.answers = true;
+        browser.expect("#cluster:not(.stale)");
+
+        assertThat(browser.isShown("#failure")).isTrue();
+    }
+
+    @Test
+    void aTimeThatHasPassedStartsNothing() {
+        open();
+        browser.click("#rebalance");
+        browser.expect("#preview-at");
+        browser.run("document.querySelector('#preview-at').value = '2020-01-02T02:00'");
+        browser.click("#preview-start");
+
+        browser.expect("#preview-at:invalid");
+        assertThat(leader.commands).containsExactly("rebalance {dryRun=true}");
+    }
+
+    @Test
+    void theReadOnlyTokenIsToldOnlyWhyItIsRefused() {
+        browser.driver.get(Dashboard.link(address, TOKEN.readOnly()).toString());
+        browser.expect("#offline", "can only read");
+
+        assertThat(browser.run("return document.querySelector('#offline').textContent"))
+                .asString()
+                .doesNotContain("No answer");
+    }
 }

@@ -5,6 +5,7 @@ const READ_TIMEOUT_MS = 10_000;
 const COMMAND_TIMEOUT_MS = 15_000;
 
 export class Unauthorized extends Error {}
+export class Forbidden extends Error {}
 
 export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
 export const keepToken = token => sessionStorage.setItem(TOKEN, token);
@@ -19,7 +20,9 @@ export function takeTokenFromLink() {
   }
 }
 
-export const get = (path, query = {}) => call('GET', path, query, AbortSignal.timeout(READ_TIMEOUT_MS));
+export const get = (path, query = {}) => call('GET', path, query, AbortSignal.timeout(READ_TIMEOUT_MS)).catch(error => {
+  throw error.name === 'TimeoutError' ? new Error(`${location.host} does not answer.`) : error;
+});
 
 export const post = (path, query = {}) => call('POST', path, query, AbortSignal.timeout(COMMAND_TIMEOUT_MS)).catch(error => {
   throw error.name === 'TimeoutError' ? new Error('The command got no answer. It may yet take effect, so look before you repeat it.') : error;
@@ -37,6 +40,7 @@ async function call(method, path, query, signal) {
   });
   if (response.status === 401) throw new Unauthorized();
   const answer = await response.json();
+  if (response.status === 403) throw new Forbidden(answer.error);
   if (!response.ok) throw new Error(answer.error);
   return answer;
 }

@@ -1,6 +1,6 @@
 // Signs in, then redraws the page from the API every second.
 
-import {Unauthorized, forgetToken, get, hasToken, keepToken, linkTo, takeTokenFromLink} from './api.js';
+import {Forbidden, Unauthorized, forgetToken, get, hasToken, keepToken, linkTo, takeTokenFromLink} from './api.js';
 import {drawChart} from './chart.js';
 import {epoch, showFailure} from './commands.js';
 import {$, html, show} from './dom.js';
@@ -36,7 +36,6 @@ async function refresh() {
     drawWorkers(status.workers);
     drawSchedules(schedules);
     drawPlans(plans, status.workers);
-    if (!$('offline').hidden) showFailure(null);
     showOffline(null);
   } catch (error) {
     if (error instanceof Unauthorized) signOut(true);
@@ -57,6 +56,7 @@ function showOffline(error) {
   $('cluster').classList.toggle('stale', error !== null);
   $('controls').classList.toggle('stale', error !== null);
   if (error === null) return;
+  if (error instanceof Forbidden) return show($('offline'), error.message);
   // The first may be a shared address, which a frozen coordinator can hold.
   const others = coordinators.toReversed().map(linkTo).filter(link => link.origin !== location.origin);
   show($('offline'), `No answer from the leading coordinator; trying again. ${error.message}`,

@@ -119,8 +119,9 @@ export async function preview(command, query) {
 
 onCommand($('rebalance'), () => preview('rebalance', {}));
 onCommand($('preview-start'), async () => {
-  if (!$('preview-at').reportValidity()) return;
   const at = $('preview-at').value;
+  $('preview-at').setCustomValidity(at && new Date(at) < Date.now() ? 'That time has passed. Clear it to hand over at once.' : '');
+  if (!$('preview-at').reportValidity()) return;
   $('preview').close();
   $('plans-title').focus();
   const plan = await post('plan/apply', {preview: previewId, ...at && {startAtMs: new Date(at).getTime()}});
