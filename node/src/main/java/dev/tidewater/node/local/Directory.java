@@ -12,7 +12,6 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
@@ -128,7 +127,7 @@ public final class Directory {
     /// The cluster runs its own copy, so that the author's next build cannot change the code under it.
     void keepJar(Path jar) {
         try {
-            Files.copy(jar, root().resolve(JOB_JAR), StandardCopyOption.REPLACE_EXISTING);
+            PrivateFiles.replace(root().resolve(JOB_JAR), Files.readAllBytes(jar));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
