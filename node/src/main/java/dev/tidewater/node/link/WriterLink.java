@@ -133,6 +133,14 @@ public final class WriterLink implements Link, AutoCloseable {
         return known != null && known.peer.open != null && System.nanoTime() - known.heardNs < period.toNanos();
     }
 
+    /// Whether the last leader was heard within `period`, and a coordinator that could follow it is connected.
+    public boolean awaitsElection(Duration period) {
+        Leader known = leader;
+        return known != null
+                && System.nanoTime() - known.heardNs < period.toNanos()
+                && peers.stream().anyMatch(peer -> peer.open != null);
+    }
+
     @Override
     public void close() {
         closed = true;

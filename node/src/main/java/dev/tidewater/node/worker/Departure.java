@@ -34,7 +34,7 @@ final class Departure {
         LOG.info("Handing over its bins");
         loops.forEach(EventLoop::leave);
         Thread.startVirtualThread(this::watchOthers);
-        Waits.until(limit, POLL, () -> hasVacated() || alone || !hearsLeader());
+        Waits.until(limit, POLL, () -> hasVacated() || alone || !mayHaveLeader());
         if (hasVacated()) {
             Waits.until(LAST_HEARTBEATS, POLL, () -> !hearsLeader());
             LOG.info("Stopping with no bins");
@@ -59,6 +59,10 @@ final class Departure {
 
     private boolean hearsLeader() {
         return loops.stream().anyMatch(EventLoop::hearsLeader);
+    }
+
+    private boolean mayHaveLeader() {
+        return hearsLeader() || loops.stream().anyMatch(EventLoop::awaitsElection);
     }
 
     private void watchOthers() {

@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
 final class EventLoop implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(EventLoop.class);
     private static final Duration LEADER_SILENCE = Duration.ofSeconds(4);
+    private static final Duration LONGEST_ELECTION = Duration.ofSeconds(10);
     private static final Duration CEASED_POLL = Duration.ofMillis(5);
     /// A writer that retires sooner is not replaced at once, so that a lasting fault cannot flood the ledger.
     private static final Duration SHORT_LIFE = Duration.ofSeconds(1);
@@ -170,6 +171,11 @@ final class EventLoop implements Runnable {
     /// Whether it has been told to leave, and holds no bins or has ceased their output.
     boolean hasVacated() {
         return vacated;
+    }
+
+    boolean awaitsElection() {
+        WriterLink current = link;
+        return current != null && current.awaitsElection(LONGEST_ELECTION);
     }
 
     boolean hearsLeader() {

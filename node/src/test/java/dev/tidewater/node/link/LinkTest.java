@@ -317,4 +317,22 @@ class LinkTest {
     private static void eventually(BooleanSupplier condition) {
         assertThat(Waits.until(PATIENCE, Duration.ofMillis(10), condition)).isTrue();
     }
+
+    @Test
+    void aWriterAwaitsAnElectionForAsLongAsACoordinatorIsLeft() {
+        Queue<WorkerMessage> sparesInbox = new ConcurrentLinkedQueue<>();
+        LinkServer leader = server(Config.empty(), 0, inbox);
+        LinkServer spare = server(Config.empty(), 0, sparesInbox);
+        WriterLink link = link(Config.empty(), leader.port(), spare.port());
+        eventually(() -> greets(link, inbox) && greets(link, sparesInbox));
+        leader.send(WRITER, directions(1));
+        eventually(() -> link.hearsLeader(PATIENCE));
+
+        leader.close();
+        eventually(() -> !link.hearsLeader(Duration.ofHours(1)));
+        assertThat(link.awaitsElection(Duration.ofHours(1))).isTrue();
+
+        spare.close();
+        eventually(() -> !link.awaitsElection(Duration.ofHours(1)));
+    }
 }
