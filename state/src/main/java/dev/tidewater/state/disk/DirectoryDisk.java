@@ -42,7 +42,7 @@ public final class DirectoryDisk implements Disk {
 
     public DirectoryDisk(Path directory, long pageCacheBytes) throws IOException {
         this.directory = directory;
-        Path probe = Files.write(Files.createDirectories(directory).resolve(PROBE), new byte[0]);
+        Path probe = Files.write(Folders.createPrivate(directory).resolve(PROBE), new byte[0]);
         boolean mayBypass = DirectIo.worksOn(probe);
         Files.delete(probe);
         allowanceLeft = new AtomicLong(mayBypass ? pageCacheBytes : Long.MAX_VALUE);

@@ -2,6 +2,7 @@ package dev.tidewater.state.store;
 
 import dev.tidewater.state.disk.DirectIo;
 import dev.tidewater.state.disk.DirectoryDisk;
+import dev.tidewater.state.disk.Folders;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -46,7 +47,7 @@ final class DirectoryStore implements CheckpointStore {
         requirePresent();
         Path directory = root.resolve(folder);
         if (!durableFolders.contains(folder) || !Files.isDirectory(directory)) {
-            Files.createDirectories(directory);
+            Folders.createPrivate(directory);
             sync(root);
             durableFolders.add(folder);
         }

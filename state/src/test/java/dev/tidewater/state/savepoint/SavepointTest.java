@@ -17,6 +17,7 @@ import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -184,5 +185,15 @@ class SavepointTest {
         store().put("job", "an-id", _ -> {});
 
         assertThatThrownBy(new SavepointWriter(store(), "job")::claim).hasMessageContaining("is a job's store");
+    }
+
+    @Test
+    void otherUsersCannotReadIt() throws IOException {
+        seal(share("a"));
+
+        for (String folder : List.of("savepoint", "state-0-0", "versions")) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(place().resolve(folder))))
+                    .endsWith("---");
+        }
     }
 }
