@@ -49,7 +49,8 @@ final class FixedWindowing<K, V, A>
         return windows.settings();
     }
 
-    long closingMs(long startMs, long nowMs) {
+    @Override
+    public long closingMs(long startMs, long nowMs) {
         return closing.timeMs(startMs, startMs + windows.sizeMs, nowMs);
     }
 

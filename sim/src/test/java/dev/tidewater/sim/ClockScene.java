@@ -14,36 +14,23 @@ import dev.tidewater.api.Partitioning;
 import dev.tidewater.api.State;
 import dev.tidewater.api.Windows;
 import dev.tidewater.core.coordinator.Coordinator;
-import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
-import dev.tidewater.core.savepoint.LaneEnd;
-import dev.tidewater.core.savepoint.SavedJob;
-import dev.tidewater.core.worker.OfflineCut;
-import dev.tidewater.core.worker.TrialReplay;
 import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
-import dev.tidewater.sim.cluster.WorkerNode;
 import dev.tidewater.sim.cluster.World;
 import dev.tidewater.sim.invariant.Ledgers;
-import dev.tidewater.sim.log.SimLog;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
-import dev.tidewater.sim.workload.Editions;
-import dev.tidewater.sim.world.Actor;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Scheduler;
 import dev.tidewater.state.savepoint.Savepoint;
-import dev.tidewater.state.savepoint.SavepointManifest;
-import dev.tidewater.state.savepoint.SavepointWriter;
-import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -193,33 +180,15 @@ final class ClockScene implements AutoCloseable {
 
     /// Does what `down`, `savepoint offline` and `up --from` do. Returns false if the savepoint is refused.
     boolean restoreOffline(Runnable whileDown) throws IOException {
-        cluster.coordinators().forEach(Node::kill);
-        pass(1);
-        cluster.workers().forEach(WorkerNode::cease);
-        pass(5);
-        whileDown.run();
-        Layout layout = world.layout();
-        Map<LaneId, LaneLedger> ledgers = layout.lanes().stream().collect(Collectors.toMap(lane -> lane, seen::of));
-        Map<LaneId, LaneEnd> ends = layout.lanes().stream().collect(Collectors.toMap(lane -> lane, this::replay));
-        if (!ends.values().stream().allMatch(LaneEnd::hasSentAll)) {
+        Savepoint savepoint = new Offline(cluster, seen).save(whileDown).orElse(null);
+        if (savepoint == null) {
             return false;
         }
-        CheckpointStore place = cluster.archive().at("offline");
-        SavepointWriter writer = new SavepointWriter(place, "job");
-        writer.claim();
-        SavedJob saved = new OfflineCut(layout, List.of(), ledgers, ends, trueMs()).export("offline", 0, task -> {
-            try {
-                return world.store().export(task, place);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        });
-        writer.seal(new SavepointManifest(SavepointManifest.FORMAT, saved, null, null, List.of()));
-        Savepoint savepoint = Savepoint.open(place);
+        Layout layout = world.layout();
         Restoration start = new Restoration(
                 "",
                 "",
-                saved.timeMs(),
+                savepoint.job().timeMs(),
                 Restoration.FirstState.NONE,
                 2,
                 List.of(),
@@ -232,26 +201,6 @@ final class ClockScene implements AutoCloseable {
                 next, savepoint, savepoint.succession(layout.spec(), Set.of("in", "times", "windows", "job.rejects")));
         cluster = new Cluster(world);
         return true;
-    }
-
-    private LaneEnd replay(LaneId lane) {
-        WorkerNode node = cluster.workers().getFirst();
-        Actor actor = node.machine().newActor();
-        SimLog log = world.brokers().connect(actor);
-        Layout layout = world.layout();
-        TrialReplay replay = new TrialReplay(
-                log,
-                layout,
-                version -> Editions.of(layout, version),
-                lane,
-                seen.of(lane),
-                node.drive().open(log.producerId(), actor),
-                node.machine());
-        actor.start(() -> replay.savedEnd() == null && replay.doWork() ? 0 : Scheduler.MS);
-        pass(3);
-        LaneEnd end = requireNonNull(replay.savedEnd());
-        node.kill();
-        return end;
     }
 
     void killAll() {

@@ -9,7 +9,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.Partitioning;
 import dev.tidewater.api.graph.Graph;
+import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.savepoint.Allowances;
+import dev.tidewater.core.savepoint.SavepointRun;
+import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.world.Scheduler;
 import dev.tidewater.state.savepoint.Savepoint;
@@ -61,6 +64,53 @@ class SameKafkaTest {
                     .hasSize(60)
                     .filteredOn(" 3"::equals)
                     .hasSize(20);
+        }
+    }
+
+    @Test
+    void aSinkThatHasLostOutputIsTakenOverOnlyWithConsent() throws IOException {
+        try (Shop shop = withLanes(1)) {
+            sendToAllKeys(shop);
+            Savepoint last = shop.stop();
+            shop.cluster.nodes().forEach(Node::kill);
+            shop.kafka().brokers().goBack(Shop.first(shop.kafka(), "out"), 0);
+
+            assertThatThrownBy(() -> shop.restore(last, shop.kafka(), Allowances.NONE))
+                    .hasMessageContaining("out-0 has lost output");
+            shop.restore(last, shop.kafka(), new Allowances(Set.of(), Map.of(), false, Set.of("out")));
+            sendToAllKeys(shop);
+            assertThat(Shop.read(shop.kafka(), "out")).hasSize(20).containsOnly(" 2");
+        }
+    }
+
+    @Test
+    void aLossFailsASavepointThatWaitsForItsManifest() {
+        try (Shop shop = withLanes(1)) {
+            sendToAllKeys(shop);
+            shop.ask(false);
+            shop.await(() -> shop.run().state() == SavepointRun.State.SAVING);
+            shop.doesChores = false;
+            shop.await(() -> shop.run().state() == SavepointRun.State.SEALING);
+            shop.kafka().brokers().goBack(Shop.first(shop.kafka(), "in"), 0);
+            shop.pass(20);
+
+            assertThat(shop.run().state()).isEqualTo(SavepointRun.State.FAILED);
+            assertThat(shop.run().reason()).contains("lost records");
+        }
+    }
+
+    @Test
+    void aLossThatOnlyTheCutHasSeenEarnsNoLandmarks() throws IOException {
+        try (Shop shop = withLanes(1)) {
+            sendToAllKeys(shop);
+            Savepoint last = shop.stop();
+            shop.cluster.nodes().forEach(Node::kill);
+            shop.kafka().brokers().goBack(Shop.first(shop.kafka(), "in"), 0);
+            sendToAllKeys(shop);
+            sendToAllKeys(shop);
+
+            assertThat(shop.offline.survey(last.job(), new Logbook(List.of())).flaw())
+                    .contains("in-0 has lost records");
         }
     }
 

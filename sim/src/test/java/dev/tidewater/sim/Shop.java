@@ -32,6 +32,7 @@ import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.cluster.World;
 import dev.tidewater.sim.fault.Archivist;
+import dev.tidewater.sim.invariant.Ledgers;
 import dev.tidewater.sim.log.SimFacts;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
@@ -79,6 +80,9 @@ final class Shop implements AutoCloseable {
     final Scheduler scheduler = new Scheduler(null);
     Cluster cluster;
 
+    /// For the first job.
+    final Offline offline;
+
     /// Whether the leader's work on savepoints' files gets done.
     boolean doesChores = true;
 
@@ -87,7 +91,10 @@ final class Shop implements AutoCloseable {
 
     Shop(int lanes, Reading reading) {
         Graph graph = graphOf(reading);
-        cluster = new Cluster(kafkaFor(new Layout(graph, specOf(lanes, startsOf(graph)))));
+        World world = kafkaFor(new Layout(graph, specOf(lanes, startsOf(graph))));
+        Ledgers seen = new Ledgers(world.layout(), world.brokers(), scheduler);
+        cluster = new Cluster(world);
+        offline = new Offline(cluster, seen);
         scheduler.every(50 * Scheduler.MS, () -> {
             if (doesChores) {
                 Archivist.doChores(cluster);

@@ -37,6 +37,9 @@ public interface FixedWindows<V, A> {
     /// Adds the total of some values to one window. The aggregate must have a merge.
     void merge(long startMs, A more, long nowMs, Open<A> open);
 
+    /// When a window closes that is opened now.
+    long closingMs(long startMs, long nowMs);
+
     /// What a window emits when it closes.
     Object result(long startMs, long closingMs, A total);
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.core.bin;
 
+import dev.tidewater.api.graph.Combination;
 import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.LaneId;
@@ -9,25 +10,33 @@ import dev.tidewater.core.savepoint.BinCounts;
 import dev.tidewater.core.savepoint.Exporter;
 import dev.tidewater.core.savepoint.Item;
 import dev.tidewater.core.wire.Block;
+import dev.tidewater.core.wire.Total;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
 /// Turns one lane's bins into the items of an offline savepoint. No input is read again after that, so it keeps every
 /// record that waits. Windows and records that a wrong clock has put in the future are brought back to the present.
 ///
 /// Timers keep their times, since their functions may have stored those.
-
 public final class OfflineTranslator implements Exporter.Translator {
     private record Kept(long timeMs, Slice entry) {}
 
+    private final Layout layout;
     private final Stage stage;
     private final LaneId lane;
     private final long presentMs;
     private final long leapMs;
     private final ItemTranslator translator;
+
+    /// Null unless the stage takes totals.
+    private final @Nullable WaitingTotals totals;
 
     /// Those of the bin in hand, in the order in which they count, and without repeats.
     private final SortedSet<Kept> records = new TreeSet<>(Comparator.comparingLong(Kept::timeMs)
@@ -37,6 +46,9 @@ public final class OfflineTranslator implements Exporter.Translator {
     public OfflineTranslator(Layout layout, LaneId lane, long laneMs, long presentMs) {
         this.stage = layout.stage(lane.stage());
         this.lane = lane;
+        this.layout = layout;
+        Combination combination = Combination.at(layout.graph(), stage.root());
+        this.totals = combination == null ? null : new WaitingTotals(combination);
         this.presentMs = presentMs;
         this.leapMs = laneMs > presentMs + AgreedClock.TOLERANCE_MS ? laneMs - presentMs : 0;
         this.translator = new ItemTranslator(
@@ -49,12 +61,20 @@ public final class OfflineTranslator implements Exporter.Translator {
 
     @Override
     public void readCell(Slice name, Slice value, Item.Sink sink) throws IOException {
-        translator.readCell(name, value, item -> sink.accept(broughtBack(item)));
+        translator.readCell(name, value, item -> take(item, sink));
     }
 
     @Override
     public BinCounts readExtra(int bin, ByteBuffer extra, Item.Sink sink) throws IOException {
-        return translator.readExtra(bin, extra, item -> sink.accept(broughtBack(item)));
+        return translator.readExtra(bin, extra, item -> take(item, sink));
+    }
+
+    private void take(Item item, Item.Sink sink) throws IOException {
+        if (totals == null) {
+            sink.accept(broughtBack(item));
+        } else {
+            totals.take(broughtBack(item), sink);
+        }
     }
 
     private Item broughtBack(Item item) {
@@ -78,20 +98,33 @@ public final class OfflineTranslator implements Exporter.Translator {
     public void endBin(int bin, Item.Sink sink) throws IOException {
         Entries parts = new Entries();
         long rank = 0;
+        Map<Long, Cover> covers = new HashMap<>();
         for (Kept kept : records) {
             parts.read(kept.entry());
+            long timeMs = Math.min(kept.timeMs() - leapMs, presentMs);
+            Cover cover = covers.get(kept.timeMs());
+            if (cover != null && cover.includes(parts)) {
+                continue;
+            }
             if (Block.isIn(parts.cause)) {
-                throw new IllegalStateException("%s holds a total that waits for %s, and a savepoint cannot hold one."
-                        .formatted(stage.topic(), Instant.ofEpochMilli(kept.timeMs())));
+                if (totals == null
+                        || !totals.merge(parts.key, Total.read(parts.value), kept.timeMs(), kept.timeMs() - timeMs)) {
+                    throw new IllegalStateException(
+                            "%s holds a total that waits for %s, and its window may close before that. Take a final savepoint instead."
+                                    .formatted(stage.topic(), Instant.ofEpochMilli(kept.timeMs())));
+                }
+                covers.computeIfAbsent(kept.timeMs(), _ -> new Cover(layout)).add(parts);
+                continue;
+            }
+            if (totals != null) {
+                totals.onRecord(parts.key, timeMs);
             }
             sink.accept(new Item.Waiting(
-                    parts.key,
-                    Math.min(kept.timeMs() - leapMs, presentMs),
-                    stage.binNumber(lane.index(), bin),
-                    rank++,
-                    parts.value,
-                    parts.envelope()));
+                    parts.key, timeMs, stage.binNumber(lane.index(), bin), rank++, parts.value, parts.envelope()));
         }
         records.clear();
+        if (totals != null) {
+            totals.flush(sink);
+        }
     }
 }

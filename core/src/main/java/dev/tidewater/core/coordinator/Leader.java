@@ -204,6 +204,7 @@ public final class Leader {
                 lanes.values(),
                 () -> parkedBins.views().stream().anyMatch(StuckView::awaitsOperator),
                 this::recordStop,
+                losses::expected,
                 context.log(),
                 clock);
         resizes = new Resizes(context, lanes.values(), savepoints, delays, losses);

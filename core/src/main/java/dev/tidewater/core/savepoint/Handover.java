@@ -137,6 +137,12 @@ public record Handover(
                     && Bridging.of(layout.graph(), topic).isTable();
             if (loadsRows) {
                 timesMs.put(topic, List.of(Math.max(saved().timeMs() - TABLE_LEAD_MS, SourceOrder.FIRST_MS)));
+            } else {
+                saved().stageFor(layout, stage)
+                        .map(input ->
+                                input.lanes().stream().map(LanePlace::timeMs).toList())
+                        .filter(own -> own.stream().anyMatch(timeMs -> timeMs > saved().timeMs()))
+                        .ifPresent(own -> timesMs.put(topic, own));
             }
             if (loadsRows || allowed.earlyInput().get(topic) == Allowances.Early.COUNT) {
                 earlyBefore.put(topic, kafka.endOffsets(topic));

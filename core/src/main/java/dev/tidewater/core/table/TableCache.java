@@ -204,6 +204,11 @@ public final class TableCache implements AutoCloseable {
                 .toList();
     }
 
+    /// The least time that is being asked for and lies beyond all that the log holds, or [Long#MAX_VALUE].
+    public long unsettledMs() {
+        return spans.stream().mapToLong(TableSpan::unsettledMs).min().orElse(Long.MAX_VALUE);
+    }
+
     /// How many readers it has open.
     int spans() {
         return spans.size();

@@ -122,6 +122,11 @@ final class TableSpan implements AutoCloseable {
         return Math.min(askedMs, askedBeforeMs);
     }
 
+    /// See [TableCache#unsettledMs].
+    long unsettledMs() {
+        return neededMs() >= untilMs && reader.atEnd() ? neededMs() : Long.MAX_VALUE;
+    }
+
     boolean isInUse() {
         return neededMs() != Long.MAX_VALUE;
     }

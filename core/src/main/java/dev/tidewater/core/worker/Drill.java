@@ -20,6 +20,7 @@ import dev.tidewater.core.ledger.Transfer;
 import dev.tidewater.core.log.HeapLog;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Formats;
@@ -119,7 +120,8 @@ public final class Drill implements Clock {
 
     private Party start(long id, StateBackend state) {
         Writer writer = new Writer(id, "drill-" + id, 0);
-        return new Party(writer, LoneWorker.start(writer, layout, _ -> null, LANE, log, state, this));
+        return new Party(
+                writer, LoneWorker.start(writer, layout, _ -> null, LANE, log, state, this, new Logbook(List.of())));
     }
 
     private void move(Party from, Party to) {

@@ -2,6 +2,7 @@ package dev.tidewater.core.worker;
 
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.log.Log;
+import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.Link;
 import dev.tidewater.core.message.WorkerMessage;
@@ -43,11 +44,14 @@ final class LoneWorker {
             LaneId lane,
             Log log,
             StateBackend state,
-            Clock clock) {
+            Clock clock,
+            Logbook logbook) {
         long term = LedgerRecord.NO_TERM;
         Queue<CoordinatorMessage> messages = new ArrayDeque<>();
+        CoordinatorMessage.LossNotice losses = new CoordinatorMessage.LossNotice(
+                logbook.acceptances(), List.of(), logbook.givenUp(), logbook.setBacksMs());
         messages.add(
-                new CoordinatorMessage.Directions(term, List.of(lane), false, 0, 0, 0, null, null, null, null, null));
+                new CoordinatorMessage.Directions(term, List.of(lane), false, 0, 0, 0, losses, null, null, null, null));
         Link link = new OneWayLink(messages);
         return new Worker(
                 writer, Site.UNKNOWN, true, layout, versions, WorkerSettings.DEFAULT, log, state, link, clock);

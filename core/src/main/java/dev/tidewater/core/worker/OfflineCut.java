@@ -25,18 +25,48 @@ import java.util.function.Function;
 /// A savepoint of a job that is down, at the ends of its lanes and not at one time. That is consistent if the job had
 /// sent all that its lanes' records cause, and it is the only cut through lanes of which some have leapt ahead.
 ///
-/// @param layout that of the newest version, which can read what any other has stored
+/// @param layouts gives that of a version
 /// @param ledgers of all lanes
 /// @param ends from a [TrialReplay] of each lane but the bridges'
 public record OfflineCut(
-        Layout layout,
+        Function<JobVersion, Layout> layouts,
         List<JobVersion> upgrades,
         Map<LaneId, LaneLedger> ledgers,
         Map<LaneId, LaneEnd> ends,
         long presentMs) {
+    /// The newest version that any lane has begun, or before which none has anything left to do.
+    private JobVersion version() {
+        return JobVersion.newestOf(upgrades.stream()
+                .takeWhile(each ->
+                        isReachedByAll(each) || ends.values().stream().anyMatch(end -> end.version() >= each.number()))
+                .toList());
+    }
+
+    /// A source's further records will be stamped after the present, but a bridge's may have any time that is still
+    /// open.
+    private boolean isReachedByAll(JobVersion version) {
+        Layout layout = layouts.apply(version);
+        return ends.entrySet().stream().allMatch(lane -> {
+            LaneEnd end = lane.getValue();
+            Stage stage = layout.stage(lane.getKey().stage());
+            long nextMs = layout.hasSourceTime(stage) ? end.timeMs() : Math.min(end.dueMs(), presentMs);
+            return end.version() >= version.number() || version.fromMs() <= nextMs;
+        });
+    }
+
+    /// Whether one lane has begun a version while another has work left for an earlier one. A savepoint has only one.
+    public boolean isBetweenVersions() {
+        return !isReachedByAll(version());
+    }
+
+    private long savedMs(long laneMs) {
+        return Math.clamp(laneMs, SourceOrder.FIRST_MS + 1, presentMs);
+    }
+
     /// Has each lane exported as one share. See [SavedJob#ledgerEnd].
     public SavedJob export(String url, long ledgerEnd, Function<Exporter.Task, Share> exporter) {
-        JobVersion version = JobVersion.newestOf(upgrades);
+        JobVersion version = version();
+        Layout layout = layouts.apply(version);
         List<SavedStage> stages = new ArrayList<>();
         for (Stage stage : layout.stages()) {
             List<LanePlace> places = new ArrayList<>();
@@ -44,7 +74,8 @@ public record OfflineCut(
             for (int index = 0; stage.kind() != Stage.Kind.BRIDGE && index < stage.lanes(); index++) {
                 LaneId lane = new LaneId(stage.index(), index);
                 LaneEnd end = requireNonNull(ends.get(lane));
-                places.add(new LanePlace(end.offset(), end.offset(), version));
+                places.add(
+                        new LanePlace(end.offset(), end.offset(), version, null, false, null, savedMs(end.timeMs())));
                 shares.add(exporter.apply(new Exporter.Task(
                         url,
                         "offline-" + lane.stage() + "-" + index,
@@ -56,22 +87,16 @@ public record OfflineCut(
             }
             if (!places.isEmpty()) {
                 stages.add(SavedStage.of(
-                        layout, stage, places, layout.hasSourceTime(stage) ? bridgedTo(stage) : null, shares));
+                        layout, stage, places, layout.hasSourceTime(stage) ? bridgedTo(layout, stage) : null, shares));
             }
         }
         long earliestMs =
                 ends.values().stream().mapToLong(LaneEnd::timeMs).min().orElseThrow();
         return new SavedJob(
-                layout.graph().name(),
-                Math.clamp(earliestMs, SourceOrder.FIRST_MS + 1, presentMs),
-                true,
-                version.number(),
-                upgrades,
-                stages,
-                ledgerEnd);
+                layout.graph().name(), savedMs(earliestMs), true, version.number(), upgrades, stages, ledgerEnd);
     }
 
-    private Map<Integer, Long> bridgedTo(Stage home) {
+    private Map<Integer, Long> bridgedTo(Layout layout, Stage home) {
         Stage bridge = layout.stages().stream()
                 .filter(stage -> stage.kind() == Stage.Kind.BRIDGE && stage.root() == home.root())
                 .findAny()

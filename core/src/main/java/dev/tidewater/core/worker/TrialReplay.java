@@ -8,11 +8,13 @@ import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.Log;
+import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.migration.SandboxLog;
 import dev.tidewater.core.migration.SentOutput;
 import dev.tidewater.core.migration.SentOutput.Comparison;
 import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
@@ -56,6 +58,7 @@ public final class TrialReplay implements AutoCloseable {
             VersionLoader versions,
             LaneId lane,
             LaneLedger ledger,
+            Logbook logbook,
             StateBackend state,
             Clock clock) {
         Stage stage = layout.stage(lane.stage());
@@ -80,7 +83,7 @@ public final class TrialReplay implements AutoCloseable {
                         new LedgerRecord.Assign(
                                 term, ledger.all(), new Tenure(ledger.generation() + 1, writer, Tenure.AT_ONCE), null))
                 .forEach(record -> LedgerCodec.append(sandbox.appender(layout.ledger(lane)), record));
-        worker = LoneWorker.start(writer, layout, versions, lane, sandbox, state, clock);
+        worker = LoneWorker.start(writer, layout, versions, lane, sandbox, state, clock, logbook);
     }
 
     /// Does a bounded amount of work, and returns whether there may be more to do at once.
@@ -124,7 +127,7 @@ public final class TrialReplay implements AutoCloseable {
 
     /// Null until every bin has reached the lane's end, and has been written to the store as it is there.
     public @Nullable LaneEnd savedEnd() {
-        if (asksAboutStamp) {
+        if (asksAboutStamp || awaitsUnsettledTables()) {
             return LaneEnd.UNREACHED;
         }
         List<Holding> holdings = worker.holdings()
@@ -137,13 +140,28 @@ public final class TrialReplay implements AutoCloseable {
                     .allMatch(holding -> requireNonNull(holding.copy()).cursor.position() == cursor.position()
                             && hasProduced(
                                     holding, ceased.getOrDefault(holding.number, ledger.lastCut(holding.number))));
-            LaneEnd reached = new LaneEnd(endId, cursor.position(), cursor.untouchedMs(), hasSentAll);
+            int version = cursor.versions().stream()
+                    .filter(each -> each.fromMs() < cursor.untouchedMs())
+                    .mapToInt(JobVersion::number)
+                    .max()
+                    .orElse(JobVersion.FIRST);
+            LaneEnd reached = new LaneEnd(
+                    endId, cursor.position(), cursor.untouchedMs(), cursor.nextDueMs(), version, hasSentAll);
             List<StateBackend.Snapshot> snapshots =
                     state.snapshot(holdings.stream().map(Holding::capture).toList());
             end = state.save(lane, endId, snapshots).thenApply(_ -> reached);
             snapshots.forEach(StateBackend.Snapshot::close);
         }
         return end != null && end.isDone() ? end.join() : null;
+    }
+
+    /// Whether an input needs shared tables of a later time than any leader has settled, and so had not been answered.
+    private boolean awaitsUnsettledTables() {
+        long wantedMs = worker.unsettledTablesMs();
+        return wantedMs < Long.MAX_VALUE
+                && worker.holdings()
+                        .map(Holding::copy)
+                        .anyMatch(copy -> copy != null && wantedMs < copy.cursor.untouchedMs());
     }
 
     private static boolean isAtEnd(Holding holding) {

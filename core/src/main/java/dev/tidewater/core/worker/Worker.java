@@ -132,6 +132,11 @@ public final class Worker implements AutoCloseable {
         bridgeLimit = limit;
     }
 
+    /// See [dev.tidewater.core.table.TableCache#unsettledMs].
+    long unsettledTablesMs() {
+        return tables.cache.unsettledMs();
+    }
+
     /// Says where the views of shared tables are computed ahead. Call it before the first duty cycle.
     public void setViewBackground(Consumer<Runnable> background) {
         tables.cache.setBackground(background);

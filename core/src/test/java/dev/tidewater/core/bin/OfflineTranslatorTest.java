@@ -1,11 +1,18 @@
 package dev.tidewater.core.bin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.Aggregate;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Params;
+import dev.tidewater.api.Windows;
+import dev.tidewater.api.graph.Combination;
 import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
@@ -14,11 +21,14 @@ import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.savepoint.Item;
-import dev.tidewater.testing.KnownBug;
+import dev.tidewater.core.wire.Block;
+import dev.tidewater.core.wire.Total;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class OfflineTranslatorTest {
@@ -36,10 +46,51 @@ class OfflineTranslatorTest {
     }
 
     @Test
-    @KnownBug(id = "offline-1", failsWith = "holds a total")
     void soDoesATotal() throws IOException {
-        add(800_000, Slice.of(new byte[40]), "total");
-        assertThat(translate()).hasSize(1);
+        Codec<String> text = Codecs.strings();
+        Job job = new Job() {
+            @Override
+            public String name() {
+                return "job";
+            }
+
+            @Override
+            public void define(Flow flow, Params params) {
+                flow.source("in", text, text)
+                        .keyBy("all", _ -> "all", text, text)
+                        .window("count", Windows.tumbling(Duration.ofSeconds(100)), Aggregate.count())
+                        .map(String::valueOf)
+                        .sink("out", text);
+            }
+        };
+        Layout layout = new Layout(Flow.graphOf(job, Map.of()), new JobSpec(1, 4, 1, 1, "secret", Map.of()));
+        Codec<Object> counts = requireNonNull(
+                        Combination.at(layout.graph(), layout.stage(1).root()))
+                .operator()
+                .totalCodec();
+        addTotal(810_000, new Block(0, 0, 2), Codecs.encode(counts, 3L)); // The next one includes these.
+        addTotal(810_000, new Block(0, 0, 4), Codecs.encode(counts, 5L));
+        addTotal(820_000, new Block(0, 0, 2), Codecs.encode(counts, 10L));
+
+        OfflineTranslator translator = new OfflineTranslator(layout, new LaneId(1, 0), PRESENT_MS, PRESENT_MS);
+        List<String> windows = new ArrayList<>();
+        Item.Sink sink = item -> {
+            Item.Window open = (Item.Window) item;
+            windows.add(open.startMs() + " " + open.closingMs() + " "
+                    + Codecs.decode(counts, open.total().toArray()));
+        };
+        translator.readCell(new Agenda.Page(0, Agenda.Page.UNKNOWN, 0).cell(), new Slice().set(page), sink);
+        translator.endBin(0, sink);
+
+        assertThat(windows).containsExactly("800000 91000 15");
+    }
+
+    private void addTotal(long timeMs, Block senders, byte[] count) {
+        ByteWriter cause = new ByteWriter();
+        senders.writeCause(cause, Slice.of(new byte[1]));
+        ByteWriter value = new ByteWriter();
+        new Total(1, new TreeMap<>(Map.of(800_000L, count))).write(value);
+        add(timeMs, new Slice().set(cause), value.toArray());
     }
 
     private static Slice eventCause(long offset) {
@@ -49,8 +100,12 @@ class OfflineTranslatorTest {
     }
 
     private void add(long timeMs, Slice cause, String value) {
+        add(timeMs, cause, value.getBytes(UTF_8));
+    }
+
+    private void add(long timeMs, Slice cause, byte[] value) {
         ByteWriter entry = new ByteWriter();
-        Entries.writeRecord(entry, cause, Slice.of(new byte[1]), Slice.of(value.getBytes(UTF_8)), Envelope.NONE);
+        Entries.writeRecord(entry, cause, Slice.of(new byte[1]), Slice.of(value), Envelope.NONE);
         Agenda.writeEntry(page, timeMs, new Slice().set(entry));
     }
 

@@ -15,6 +15,7 @@ import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.MemoryLog;
+import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.migration.SentOutput.Comparison;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
@@ -91,7 +92,14 @@ class TrialReplayTest {
         Layout layout = new Layout(Flow.graphOf(new Changing("job", change), Map.of()), SPEC);
         Log log = new MemoryLog(old.topics, OTHER.id(), old.time);
         try (TrialReplay replay = new TrialReplay(
-                log, layout, _ -> null, LANE, new LaneLedger(layout, LANE), new WorkerRig.HeapState(), old.time)) {
+                log,
+                layout,
+                _ -> null,
+                LANE,
+                new LaneLedger(layout, LANE),
+                new Logbook(List.of()),
+                new WorkerRig.HeapState(),
+                old.time)) {
             for (int cycle = 0; cycle < 100 && replay.result() == null; cycle++) {
                 replay.doWork();
             }

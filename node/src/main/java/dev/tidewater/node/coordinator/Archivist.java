@@ -10,11 +10,9 @@ import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Retries;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.UserError;
-import dev.tidewater.node.job.InputLandmarks;
-import dev.tidewater.node.job.SharedTables;
+import dev.tidewater.node.job.SavepointSeal;
 import dev.tidewater.node.job.VersionStore;
 import dev.tidewater.state.savepoint.SavepointException;
-import dev.tidewater.state.savepoint.SavepointManifest;
 import dev.tidewater.state.savepoint.SavepointWriter;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
@@ -65,15 +63,6 @@ final class Archivist implements Runnable {
         }
     }
 
-    private SavepointManifest completedFromKafka(SavepointWriter writer, SavepointManifest manifest)
-            throws IOException {
-        try (Topics topics = Topics.open(cluster.kafka())) {
-            return new SharedTables(topics, cluster.layout())
-                    .addTo(writer, manifest, loop.view(leader -> leader.needs().setBacksMs()))
-                    .with(InputLandmarks.of(manifest.job(), topics));
-        }
-    }
-
     private @Nullable String failureOf(Chore chore) {
         String url = chore.run().url();
         try {
@@ -98,9 +87,15 @@ final class Archivist implements Runnable {
     }
 
     private void seal(Chore.Seal seal) throws IOException {
-        try (CheckpointStore place = cluster.placeOf(seal.run().url())) {
+        try (CheckpointStore place = cluster.placeOf(seal.run().url());
+                Topics topics = Topics.open(cluster.kafka())) {
             SavepointWriter writer = new SavepointWriter(place, cluster.job().id());
-            writer.seal(completedFromKafka(writer, versions.copyTo(writer, seal.job())));
+            new SavepointSeal(
+                            topics,
+                            cluster.layout(),
+                            versions,
+                            loop.view(leader -> leader.needs().setBacksMs()))
+                    .put(writer, seal.job(), seal.landmarks());
         }
     }
 

@@ -3,6 +3,7 @@ package dev.tidewater.node.job;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.core.table.TableFold;
 import dev.tidewater.core.table.TableProgress;
 import dev.tidewater.core.table.TableState;
@@ -44,14 +45,19 @@ public final class SharedTables {
     }
 
     /// The tables as they were just before a time, in the form that a savepoint holds.
-    private byte[] savedAt(long timeMs, List<Long> setBacksMs) {
+    /// A job that is down settles no more, and the restored one goes on from where it had got.
+    private byte[] savedAt(SavedJob saved, List<Long> setBacksMs) {
+        long timeMs = saved.timeMs();
         TableFold fold = new TableFold(setBacksMs);
         read(record ->
                 !fold.accept(record.offset(), record.value()) || fold.state().untilMs() < timeMs);
-        if (fold.state().untilMs() < timeMs) {
+        if (fold.state().untilMs() < timeMs && !saved.wasOffline()) {
             throw new UserError("the shared tables have not been settled up to its time; see `tidewater status`");
         }
-        return TableUpdate.whole(TableUpdate.Made.TIMELESS, 0, fold.state().cutAt(timeMs))
+        return TableUpdate.whole(
+                        TableUpdate.Made.TIMELESS,
+                        0,
+                        fold.state().cutAt(Math.min(timeMs, fold.state().untilMs())))
                 .encode();
     }
 
@@ -74,7 +80,7 @@ public final class SharedTables {
         TableFold earlier = new TableFold(List.of());
         read(record -> {
             if (earlier.accept(record.offset(), record.value())
-                    && earlier.state().untilMs() != savepoint.job().timeMs()) {
+                    && earlier.state().untilMs() > savepoint.job().timeMs()) {
                 throw new UserError("The job writes to %s, which has been written to before. Delete it."
                         .formatted(layout.tableLog().topic()));
             }
@@ -113,7 +119,7 @@ public final class SharedTables {
         if (layout.tableLogs().isEmpty()) {
             return manifest;
         }
-        byte[] content = savedAt(manifest.job().timeMs(), setBacksMs);
+        byte[] content = savedAt(manifest.job(), setBacksMs);
         String name = VersionFiles.nameOf(content);
         savepoint.putCode(name, content);
         Map<String, String> ids = new TreeMap<>();

@@ -4,6 +4,7 @@ import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.log.Log;
+import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.migration.SentOutput.Comparison;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
@@ -170,7 +171,7 @@ public final class Migrator {
         progress.accept("Replaying the input since the last checkpoints");
         Comparison found;
         try (CheckpointStore store = new ReadOnlyStore(CheckpointStore.attach(job.store(config)))) {
-            found = new Replays(log, migrated, code::graph, ledgers)
+            found = new Replays(log, migrated, code::graph, ledgers, new Logbook(List.of()))
                     .<Comparison>run(job.id(), store, TrialReplay::result).values().stream()
                             .reduce(Comparison.NOTHING, Comparison::plus);
         }

@@ -1,17 +1,24 @@
 package dev.tidewater.node.migration;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
 import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.savepoint.Exporter;
+import dev.tidewater.core.savepoint.LandmarkSurvey;
 import dev.tidewater.core.savepoint.LaneEnd;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.core.worker.OfflineCut;
 import dev.tidewater.core.worker.TrialReplay;
+import dev.tidewater.kafka.BlockingLog;
 import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.KafkaLog;
@@ -20,7 +27,9 @@ import dev.tidewater.node.Cluster;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.job.CleanStop;
 import dev.tidewater.node.job.JobRecord;
+import dev.tidewater.node.job.SavepointSeal;
 import dev.tidewater.node.job.StoredLedgers;
+import dev.tidewater.node.job.StoredLogbook;
 import dev.tidewater.node.job.VersionStore;
 import dev.tidewater.state.savepoint.CheckpointExport;
 import dev.tidewater.state.savepoint.SavepointWriter;
@@ -54,23 +63,82 @@ public final class OfflineSavepoint {
             if (!CleanStop.unrecorded(layout, kafka).isEmpty()) {
                 throw new UserError("The job is running, or was not stopped cleanly." + ADVICE);
             }
+            Logbook logbook = new Logbook(new StoredLogbook(store).readNow());
+            demandNoLoss(logbook);
             SavepointWriter writer = new SavepointWriter(target, job.id());
             writer.claim();
-            Map<LaneId, LaneEnd> ends = new Replays(log, layout, versions::graph, ledgers)
+            Map<LaneId, LaneEnd> ends = new Replays(log, layout, versions::graph, ledgers, logbook)
                     .<LaneEnd>run(job.id(), store, TrialReplay::savedEnd);
             if (!ends.values().stream().allMatch(LaneEnd::hasSentAll)) {
                 throw new UserError("The job has input that it had not answered when it stopped." + ADVICE);
             }
+            demandNothingPassed(layout, topics, ends);
             List<JobVersion> upgrades = stored.cluster().upgrades();
-            JobVersion newest = JobVersion.newestOf(upgrades);
-            Layout version = layout.of(newest, versions.graph(newest));
-            SavedJob saved = new OfflineCut(version, upgrades, ledgers, ends, System.currentTimeMillis())
-                    .export(url, ledgerEnd, task -> export(store, task, target));
-            writer.seal(versions.copyTo(writer, saved));
+            OfflineCut cut = new OfflineCut(
+                    version -> layout.of(version, versions.graph(version)),
+                    upgrades,
+                    ledgers,
+                    ends,
+                    System.currentTimeMillis());
+            if (cut.isBetweenVersions()) {
+                throw new UserError("An upgrade has begun in only some of the job's lanes." + ADVICE);
+            }
+            SavedJob saved = cut.export(url, ledgerEnd, task -> export(store, task, target));
+            LandmarkSurvey survey = new LandmarkSurvey(log, layout, saved, logbook.expected());
+            log.await("the last records of the job's topics", CleanStop.PATIENCE, () -> survey.advance() != null);
+            LandmarkSurvey.Result found = requireNonNull(survey.advance());
+            if (found.flaw() != null) {
+                throw afterLoss(found.flaw());
+            }
+            new SavepointSeal(topics, layout, versions, logbook.setBacksMs()).put(writer, saved, found.landmarks());
             return saved;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /// Partitions that a source has gained are judged by their records.
+    private static void demandNoLoss(Logbook logbook) {
+        if (logbook.stopMs() != Long.MAX_VALUE) {
+            throw afterLoss(Outcome.adviceAt(logbook.stopMs()));
+        }
+        if (logbook.begun() != null) {
+            throw afterLoss("the acceptance of a loss was cut short");
+        }
+        for (Logbook.Found found : logbook.open()) {
+            if (!found.lost().added()) {
+                throw afterLoss(found.lost().lossText());
+            }
+        }
+    }
+
+    /// No lane may have gone past the time of a record in a partition that its source has gained.
+    private static void demandNothingPassed(Layout layout, Topics topics, Map<LaneId, LaneEnd> ends) {
+        try (BlockingLog log = new BlockingLog(topics)) {
+            for (Stage source :
+                    layout.stages().stream().filter(layout::goesByStamps).toList()) {
+                long reachedMs = ends.entrySet().stream()
+                        .filter(lane -> lane.getKey().stage() == source.index())
+                        .mapToLong(lane -> lane.getValue().timeMs())
+                        .max()
+                        .orElseThrow();
+                List<Long> starts = topics.startOffsets(source.topic());
+                for (int index = source.partitions(); index < starts.size(); index++) {
+                    Partition added = new Partition(source.topic(), index);
+                    log.readWhile(added, starts.get(index), first -> {
+                        if (first.timestampMs() < reachedMs) {
+                            throw afterLoss("the job has passed over records in the added partition " + added);
+                        }
+                        return false;
+                    });
+                }
+            }
+        }
+    }
+
+    private static UserError afterLoss(String reason) {
+        return new UserError(
+                "The savepoint cannot be taken, since " + reason + ". Start the job, and see `tidewater status`.");
     }
 
     private static Share export(CheckpointStore store, Exporter.Task task, CheckpointStore target) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.api.guard.Limits;
 import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
@@ -30,7 +31,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// Drives a [TrialReplay] of each of a job's lanes in turn, with a cache of its own in a temporary folder.
-record Replays(KafkaLog log, Layout layout, VersionLoader versions, Map<LaneId, LaneLedger> ledgers) {
+record Replays(KafkaLog log, Layout layout, VersionLoader versions, Map<LaneId, LaneLedger> ledgers, Logbook logbook) {
     private static final long CACHE_BYTES = 256 << 20;
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final Duration POLL = Duration.ofMillis(5);
@@ -70,7 +71,14 @@ record Replays(KafkaLog log, Layout layout, VersionLoader versions, Map<LaneId, 
         try (StateHost host = StateHost.open(jobId, cache, store, CACHE_BYTES, CACHE_BYTES);
                 Backend state = host.backend(log.producerId(), log::wakeup);
                 TrialReplay replay = new TrialReplay(
-                        log, layout, versions, lane, requireNonNull(ledgers.get(lane)), state, new SystemClock())) {
+                        log,
+                        layout,
+                        versions,
+                        lane,
+                        requireNonNull(ledgers.get(lane)),
+                        logbook,
+                        state,
+                        new SystemClock())) {
             return finish(replay, lane, outcome);
         } finally {
             Directory.delete(cache);

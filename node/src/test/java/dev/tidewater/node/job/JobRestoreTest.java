@@ -19,6 +19,7 @@ import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.savepoint.Allowances;
 import dev.tidewater.core.savepoint.Item;
+import dev.tidewater.core.savepoint.LandmarkSurvey;
 import dev.tidewater.core.savepoint.LanePlace;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.core.savepoint.SavedStage;
@@ -28,10 +29,14 @@ import dev.tidewater.core.table.TableProgress;
 import dev.tidewater.core.table.TableState;
 import dev.tidewater.core.table.TableUpdate;
 import dev.tidewater.kafka.BlockingLog;
+import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.KafkaConfig;
+import dev.tidewater.kafka.KafkaLog;
 import dev.tidewater.kafka.TopicSetup;
 import dev.tidewater.kafka.Topics;
+import dev.tidewater.node.Cluster;
 import dev.tidewater.node.config.Config;
+import dev.tidewater.node.migration.OfflineSavepoint;
 import dev.tidewater.state.savepoint.Savepoint;
 import dev.tidewater.state.savepoint.SavepointManifest;
 import dev.tidewater.state.savepoint.SavepointWriter;
@@ -362,6 +367,25 @@ class JobRestoreTest {
     }
 
     @Test
+    void anOfflineSavepointHasTablesAndLandmarks() throws IOException {
+        Config config = config("down", "List").with(Map.of("param.shared", "yes"));
+        new TopicSetup(kafka)
+                .create(List.of(new Topic("down-rates", 1, Topic.Use.SOURCE)), JobCreation.durability(config));
+        JobCreation.ensure(config, _ -> {});
+        append("down-out");
+        String url = dir.resolve("down-last").toString();
+
+        OfflineSavepoint.write(new Cluster(config), url);
+
+        SavepointManifest manifest = Savepoint.open(CheckpointStore.attach(url)).manifest();
+        assertThat(requireNonNull(manifest.tables()).topicIds()).containsOnlyKeys("down-rates");
+        assertThat(manifest.landmarks()).map(Sighting::partition).containsExactly(new Partition("down-out", 0));
+        assertThat(restore(url, config, Map.of("store", dir.resolve("down-next").toString()))
+                        .topics())
+                .containsKey("down.tables.2");
+    }
+
+    @Test
     void offsetsThatKafkaHasGivenToOtherRecordsAreRefused() throws IOException {
         Config config = config("regrown", "List");
         JobRecord old = JobCreation.ensure(config, _ -> {});
@@ -468,11 +492,13 @@ class JobRestoreTest {
 
     private static void seal(Config config, JobRecord job, SavepointWriter writer, SavedJob saved) throws IOException {
         JobCode code = JobCode.load(config);
-        SavepointManifest manifest =
-                new VersionStore(job, code, code.graph(job.params()), job.store(), dir).copyTo(writer, saved);
-        writer.seal(new SharedTables(kafka, new Layout(code.graph(job.params()), job.spec()))
-                .addTo(writer, manifest, List.of())
-                .with(InputLandmarks.of(saved, kafka)));
+        Layout layout = new Layout(code.graph(job.params()), job.spec());
+        try (KafkaLog log = KafkaLog.open(new KafkaConfig(brokers.bootstrap()).withFencing(Fencing.MARKER))) {
+            LandmarkSurvey survey = new LandmarkSurvey(log, layout, saved, List.of());
+            log.await("landmarks", CleanStop.PATIENCE, () -> survey.advance() != null);
+            new SavepointSeal(kafka, layout, new VersionStore(job, code, layout.graph(), job.store(), dir), List.of())
+                    .put(writer, saved, requireNonNull(survey.advance()).landmarks());
+        }
     }
 
     private static void append(String... topics) {

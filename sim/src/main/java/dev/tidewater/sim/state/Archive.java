@@ -76,7 +76,8 @@ public final class Archive {
             switch (chore) {
                 case Chore.Claim _ -> writer.claim();
                 case Chore.Seal seal ->
-                    writer.seal(new SavepointManifest(SavepointManifest.FORMAT, seal.job(), null, null, List.of()));
+                    writer.seal(new SavepointManifest(SavepointManifest.FORMAT, seal.job(), null, null, List.of())
+                            .with(seal.landmarks()));
                 case Chore.Delete _ -> writer.delete(lanes);
             }
             return null;

@@ -71,6 +71,11 @@ record WrappedWindow(
     }
 
     @Override
+    public long closingMs(long startMs, long nowMs) {
+        return windows().closingMs(startMs, nowMs);
+    }
+
+    @Override
     public void merge(long startMs, Object more, long nowMs, Open<Object> open) {
         windows().merge(startMs, more, nowMs, open);
     }

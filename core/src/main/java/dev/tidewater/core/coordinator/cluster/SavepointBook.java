@@ -1,5 +1,7 @@
 package dev.tidewater.core.coordinator.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.savepoint.SaveOrder;
 import dev.tidewater.core.savepoint.SavepointRun;
 import dev.tidewater.core.savepoint.SavepointSchedule;
@@ -32,7 +34,23 @@ public record SavepointBook(
     /// @param number counts from 1 within its run
     /// @param isPinned whether no other time will do
     /// @param bridged by the stage that a bridge copies to
-    public record Attempt(SaveOrder order, int number, boolean isPinned, Map<Integer, Bridged> bridged) {}
+    /// @param landmarks null until every bin has been exported, and Kafka has been found to hold what they count on
+    public record Attempt(
+            SaveOrder order,
+            int number,
+            boolean isPinned,
+            Map<Integer, Bridged> bridged,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            List<Sighting> landmarks) {
+        public Attempt(SaveOrder order, int number, boolean isPinned, Map<Integer, Bridged> bridged) {
+            this(order, number, isPinned, bridged, null);
+        }
+
+        public Attempt with(List<Sighting> found) {
+            return new Attempt(order, number, isPinned, bridged, found);
+        }
+    }
 
     /// All copies of the bridged partitions' records before `offsets` lie before the lanes' `ends`.
     public record Bridged(Map<Integer, Long> offsets, List<Long> ends) {}

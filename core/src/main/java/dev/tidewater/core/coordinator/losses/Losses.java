@@ -319,6 +319,11 @@ public final class Losses {
         return stopWritten != null && stopWritten.isDone();
     }
 
+    /// See [Logbook#expected]. It must not be called while any lane is held.
+    public List<Sighting> expected() {
+        return ready().logbook().expected();
+    }
+
     /// Whether the store may know of such a stop, and the cluster's ledger not.
     public boolean mayHaveLostStop() {
         return lookout == null || lookout.hasLostStop();

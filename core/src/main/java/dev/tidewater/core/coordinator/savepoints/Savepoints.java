@@ -14,10 +14,12 @@ import dev.tidewater.core.ledger.OutgrownException;
 import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.ledger.Saving;
 import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.savepoint.LandmarkSurvey;
 import dev.tidewater.core.savepoint.SaveOrder;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.core.savepoint.SavepointRun;
@@ -64,6 +66,9 @@ public final class Savepoints {
     /// Has the store note a final savepoint's time, and tells whether it has.
     private final LongPredicate recordStop;
 
+    /// Gives the logbook's landmarks.
+    private final Supplier<List<Sighting>> expected;
+
     /// With the changes that the ledger does not show yet.
     private SavepointBook book;
     private @Nullable Map<Integer, CompletableFuture<SavepointBook.Bridged>> locating;
@@ -82,9 +87,11 @@ public final class Savepoints {
             Collection<Lane> lanes,
             BooleanSupplier isAnyParked,
             LongPredicate recordStop,
+            Supplier<List<Sighting>> expected,
             Log log,
             Clock clock) {
         this.recordStop = recordStop;
+        this.expected = expected;
         this.ledger = ledger;
         this.lanes = new SavingLanes(ledger.layout(), log, lanes);
         this.isAnyParked = isAnyParked;
@@ -292,8 +299,8 @@ public final class Savepoints {
             attempt(run, locating);
         } else if (run.state() == State.SAVING && lanes.areReady()) {
             follow(run, requireNonNull(book.attempt()));
-        } else if (run.state() == State.SEALING && lanes.areReady() && isOutgrown()) {
-            fail(run, OutgrownException.REASON);
+        } else if (run.state() == State.SEALING) {
+            reviewSealing(run, requireNonNull(book.attempt()));
         }
     }
 
@@ -346,7 +353,7 @@ public final class Savepoints {
             SavedJob result = result();
             exportedMs = result == null ? Long.MAX_VALUE : Math.min(exportedMs, clock.nowMs());
             if (result != null && lanes.hasCountedWithin(clock.nowMs() - exportedMs)) {
-                change(book.with(run.sealing(result)));
+                conclude(run, attempt);
             }
         } else if (!failure.mayRetry()
                 || (attempt.isPinned() && book.stoppedMs() == 0)
@@ -359,11 +366,43 @@ public final class Savepoints {
         }
     }
 
-    /// Whether its counts are those of fewer channels than a manifest would list now.
-    private boolean isOutgrown() {
-        return lanes.failureOf(requireNonNull(book.attempt()))
-                .filter(failure -> failure.reason().equals(OutgrownException.REASON))
-                .isPresent();
+    /// Takes the landmarks once every bin has been exported. Only with those does a final savepoint stop the job for
+    /// good.
+    private void conclude(SavepointRun run, SavepointBook.Attempt attempt) {
+        SavedJob result = result();
+        LandmarkSurvey.Result found = result == null ? null : lanes.survey(attempt.order(), result, expected);
+        if (result == null || found == null) {
+            return;
+        }
+        if (found.flaw() != null) {
+            fail(run, found.flaw());
+        } else {
+            change(book.attempting(attempt.with(found.landmarks())).with(run.sealing(result)));
+        }
+    }
+
+    /// A leader of release 0.5.0 leaves no landmarks in the ledger.
+    private void reviewSealing(SavepointRun run, SavepointBook.Attempt attempt) {
+        Optional<String> reason = whyUnsealable(run, attempt);
+        if (reason.isPresent()) {
+            fail(run, reason.get());
+        } else if (attempt.landmarks() == null && lanes.areReady()) {
+            conclude(run, attempt);
+        }
+    }
+
+    /// A loss may undo what a live savepoint holds. A final one may be the only way on, and its landmarks guard a
+    /// restore.
+    /// Neither is sealed with counts of fewer channels than its manifest would list.
+    private Optional<String> whyUnsealable(SavepointRun run, SavepointBook.Attempt attempt) {
+        if (!run.stops() && lanes.isAnyHalted()) {
+            return Optional.ofNullable(obstacle());
+        }
+        return lanes.areReady()
+                ? lanes.failureOf(attempt)
+                        .map(LedgerRecord.Unsaved::reason)
+                        .filter(reason -> !run.stops() || reason.equals(OutgrownException.REASON))
+                : Optional.empty();
     }
 
     private @Nullable SavedJob result() {
@@ -385,10 +424,15 @@ public final class Savepoints {
         if (run != null && run.state() == State.PREPARING && locating == null && backlogs == null) {
             return Optional.of(new Chore.Claim(run));
         }
-        if (run != null && run.state() == State.SEALING && !isOutgrown()) {
+        SavepointBook.Attempt attempt = book.attempt();
+        List<Sighting> landmarks = attempt == null ? null : attempt.landmarks();
+        if (run != null
+                && run.state() == State.SEALING
+                && landmarks != null
+                && whyUnsealable(run, requireNonNull(attempt)).isEmpty()) {
             return Optional.ofNullable(result())
                     .filter(job -> !job.stopped() || recordStop.test(job.timeMs()))
-                    .map(job -> new Chore.Seal(run, job));
+                    .map(job -> new Chore.Seal(run, job, landmarks));
         }
         return book.expired().map(Chore.Delete::new);
     }

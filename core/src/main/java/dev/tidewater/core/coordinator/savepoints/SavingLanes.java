@@ -11,24 +11,29 @@ import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.ledger.Saving;
 import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.savepoint.LandmarkSurvey;
 import dev.tidewater.core.savepoint.LanePlace;
 import dev.tidewater.core.savepoint.SaveOrder;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.core.savepoint.SavedStage;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +44,9 @@ final class SavingLanes {
     private final Log log;
     private final List<Lane> lanes;
     private final List<Lane> bridges;
+
+    /// The survey that is under way, by its order.
+    private final Map<SaveOrder, LandmarkSurvey> surveys = new HashMap<>();
 
     SavingLanes(Layout layout, Log log, Collection<Lane> all) {
         this.layout = layout;
@@ -221,6 +229,13 @@ final class SavingLanes {
                 placeOf(lanes.getFirst()).version().number(),
                 upgrades,
                 stages);
+    }
+
+    /// Goes on with the survey of an order's result, and returns null until it has ended.
+    LandmarkSurvey.@Nullable Result survey(SaveOrder order, SavedJob result, Supplier<List<Sighting>> expected) {
+        surveys.keySet().retainAll(Set.of(order));
+        return surveys.computeIfAbsent(order, _ -> new LandmarkSurvey(log, layout, result, expected.get()))
+                .advance();
     }
 
     private SavedStage saved(Stage stage, SavepointBook.@Nullable Bridged bridged) {

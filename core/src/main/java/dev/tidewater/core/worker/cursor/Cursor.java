@@ -682,6 +682,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
     }
 
     /// The first time that it waits for its lane to reach or pass.
+    @Override
     public long nextDueMs() {
         if (timetable.isMidMillisecond()) {
             return timeMs();
@@ -716,7 +717,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
 
     /// Where those were taken.
     public LanePlace cutPlace() {
-        return cutter.place();
+        return cutter.place().with(landmark());
     }
 
     /// Bins that joined it now could no longer be cut.
@@ -730,6 +731,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
     }
 
     /// The versions that a checkpoint taken here has to record.
+    @Override
     public List<JobVersion> versions() {
         return upgrades.from(timeMs());
     }

@@ -1,7 +1,9 @@
 package dev.tidewater.core.worker.holding;
 
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.SourceOrder;
 import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// A cursor, as one of its bins sees it: how far it has come, and what may be asked of it for that bin's sake.
@@ -17,6 +19,12 @@ public interface BinCursor {
 
     /// The first time of which its bins have applied nothing.
     long untouchedMs();
+
+    /// The time of its bins' first timer or waiting record, or [Long#MAX_VALUE].
+    long nextDueMs();
+
+    /// The versions after the first that are in force at its time, or have been announced for a later one.
+    List<JobVersion> versions();
 
     /// Whether its bins reflect exactly the records before the position, with no timer left over.
     boolean isSettled();
