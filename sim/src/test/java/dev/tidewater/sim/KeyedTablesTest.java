@@ -164,6 +164,32 @@ class KeyedTablesTest {
     }
 
     @Test
+    void aProducersSlowClockReordersNoKeyAndDelaysNoOther() {
+        World world = world(new Enriching("job", TableTime.loadedFirst(), false), 0);
+        topic(world, "rows").setProducersClock(ms -> ms);
+        Cluster cluster = new Cluster(world);
+        world.scheduler().runFor(20 * SECOND);
+        send(world, "rows", "k", "old", -4_000);
+        send(world, "rows", "k", "new", 0);
+        send(world, "rows", "other", "prompt", 0);
+        world.scheduler().runFor(SECOND);
+        send(world, "in", "other", "", 0);
+        world.scheduler().runFor(10 * SECOND);
+        send(world, "in", "k", "", 0);
+
+        send(world, "rows", "k", "older", -8_000);
+        world.scheduler().runFor(3 * SECOND);
+        cluster.workers().forEach(KeyedTablesTest::restart);
+        send(world, "rows", "k", "newer", 0);
+        world.scheduler().runFor(30 * SECOND);
+        send(world, "in", "k", "", 0);
+        world.scheduler().runFor(10 * SECOND);
+
+        assertThat(output(world)).containsExactly("prompt", "new", "newer");
+        cluster.nodes().forEach(Node::kill);
+    }
+
+    @Test
     void eventsWaitIfCompactionMayHaveRemovedAnUnreadTombstone() {
         World world = world(new Enriching("job", TableTime.loadedFirst(), false), 0);
         SimPartition rows = topic(world, "rows");

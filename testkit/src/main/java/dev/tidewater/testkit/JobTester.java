@@ -15,9 +15,11 @@ import dev.tidewater.api.graph.GraphShape;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.graph.PartitionKeys;
 import dev.tidewater.api.graph.StateHistory;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +48,7 @@ public final class JobTester {
     private final Instance live;
     private final Instance replay;
     private final TestedTables tables;
+    private final Map<String, Map<ByteBuffer, Long>> changedMs = new HashMap<>();
     private final Queue<Applied> unreplayed = new ArrayDeque<>();
 
     /// The sources that have got past their start.
@@ -180,7 +183,10 @@ public final class JobTester {
     }
 
     private TestedSource tested(Node.Source source) {
-        return new TestedSource(new Lane(graph().stageOf(source.id()), 0), source.bridging());
+        return new TestedSource(
+                new Lane(graph().stageOf(source.id()), 0),
+                source.bridging(),
+                changedMs.computeIfAbsent(source.topic(), _ -> new HashMap<>()));
     }
 
     private Node.Source source(String topic) {

@@ -5,11 +5,15 @@ import dev.tidewater.api.BridgeTime.OwnTimestamps;
 import dev.tidewater.api.Headers;
 import dev.tidewater.api.graph.Bridging;
 import dev.tidewater.api.graph.Envelope;
+import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /// Makes the records that one source's lane gets in a [JobTester].
-record TestedSource(Lane lane, Bridging bridging) {
+///
+/// @param changedMs in a keyed table, the time of each key's last change
+record TestedSource(Lane lane, Bridging bridging, Map<ByteBuffer, Long> changedMs) {
     /// The time of the rows that a keyed table loads first, which is before any event.
     private static final long LOADED_MS = -1;
 
@@ -40,11 +44,20 @@ record TestedSource(Lane lane, Bridging bridging) {
         boolean isHistory = clockMs == 0;
         boolean isUsable = stampMs >= 0 && (isHistory || stampMs - clockMs <= OwnTimestamps.MOST_AHEAD.toMillis());
         long ownMs = isHistory && bridging.loadsFirst() ? LOADED_MS : stampMs + bridging.delayMs();
+        long timeMs = isUsable ? ownMs : Long.MIN_VALUE;
+        if (bridging.isTable() && key != null) {
+            timeMs = changedMs.merge(
+                    ByteBuffer.wrap(key.clone()),
+                    timeMs,
+                    (earlierMs, nextMs) -> earlierMs == Long.MIN_VALUE
+                            ? nextMs
+                            : Bridging.Table.timeAfter(earlierMs, nextMs, laneMs(clockMs)));
+        }
         long laneMs = isUsable && key != null && key.length > 0 ? laneMs(clockMs) : Math.max(0, laneMs(clockMs));
         return new Sent(
                 lane,
                 new Input(offset, laneMs, key, value, false, new Input.Origin(BRIDGED, offset)).in(envelope),
-                new Signal.Bridged(isUsable ? ownMs : Long.MIN_VALUE, own.late() == BridgeTime.Late.REJECT));
+                new Signal.Bridged(timeMs, own.late() == BridgeTime.Late.REJECT));
     }
 
     /// A record that takes exactly the declared lateness is still in time.

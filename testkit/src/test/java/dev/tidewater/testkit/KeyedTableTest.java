@@ -115,4 +115,17 @@ class KeyedTableTest {
         assertThatThrownBy(() -> tester.upgrade(() -> new Enriching("job", prompt)))
                 .hasMessageContaining("fleets would have another delay");
     }
+
+    @Test
+    void aChangeFromASlowerClockStillReplacesTheOneBefore() {
+        JobTester tester = tester(TableTime.loadedFirst());
+        tester.advanceTo(5_000);
+        tester.send("fleets", "van", "north", 5_000);
+        tester.send("fleets", "van", "south", 4_900);
+        tester.advanceTo(9_000);
+        tester.send("trips", "van", "trip");
+        tester.advanceTo(10_000);
+
+        assertThat(output(tester, "all")).containsExactly("trip south");
+    }
 }

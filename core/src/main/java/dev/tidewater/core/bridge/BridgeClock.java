@@ -8,6 +8,7 @@ import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.wire.Origin.Timing;
 import dev.tidewater.core.wire.SourceTime;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /// The time to which a [Ferry] has taken its lanes, and the times that it writes on its copies.
@@ -16,6 +17,7 @@ final class BridgeClock {
 
     final AppendOrder appendOrder = new AppendOrder();
 
+    private final ChangeOrder changeOrder;
     private long timeMs;
     private LateRecords late;
 
@@ -28,6 +30,7 @@ final class BridgeClock {
     private long ownMs;
 
     BridgeClock(Progress start) {
+        this.changeOrder = new ChangeOrder(start.waiting());
         this.timeMs = start.timeMs();
         this.late = start.lateRecords();
     }
@@ -99,8 +102,11 @@ final class BridgeClock {
         if (!isDeclared && sorts() && record.isStampedByBroker()) {
             return appendOrder.date(partition, record.timestampMs(), passedMs(), presentMs);
         }
-        if (isTable && sorts() && record.isStampedByBroker() && record.offset() >= stamps.loadedBefore()) {
-            return appendOrder.dateChange(partition, record.timestampMs(), stampOf(record, stamps), presentMs);
+        if (isTable && sorts() && record.offset() >= stamps.loadedBefore()) {
+            long ownMs = stampOf(record, stamps);
+            return record.isStampedByBroker()
+                    ? appendOrder.dateChange(partition, record.timestampMs(), ownMs, presentMs)
+                    : changeOrder.date(partition, record.keyHash(), timeOf(ownMs), passedMs(), presentMs);
         }
         long copyMs = timeOf(stampOf(record, stamps));
         if (!sorts()) {
@@ -132,6 +138,14 @@ final class BridgeClock {
     /// No record can count at an earlier time, or wait for this one.
     long passedMs() {
         return Math.max(timeMs, SourceOrder.FIRST_MS);
+    }
+
+    /// See [Progress#waitingMs].
+    Map<Integer, Long> waitingMs() {
+        Map<Integer, Long> all = appendOrder.waitingAt(timeMs);
+        changeOrder.latestMs().forEach((partition, copyMs) -> all.merge(partition, copyMs, Math::max));
+        all.values().removeIf(copyMs -> copyMs <= timeMs);
+        return all;
     }
 
     /// See [Progress#late].

@@ -390,7 +390,7 @@ public final class Ferry implements AutoCloseable {
                 0,
                 null,
                 clock.late(),
-                clock.appendOrder.waitingAt(clock.timeMs()),
+                clock.waitingMs(),
                 hasFenced,
                 gaps.gaps());
     }

@@ -100,6 +100,7 @@ final class ForwardCheck {
                 boolean isMisdated = isBridged
                         ? signed.hasOwnTime()
                                 && copy.key() != null
+                                && !times.waitsForEarlierChange(copy.key(), dated.timeMs(), due)
                                 && !times.isDatedRightly(dated, due, lastMs, order, stamps)
                         : due.timeMs() != 0 && givenMs != due.timeMs();
                 if (isMisdated && misdated == null) {

@@ -25,9 +25,10 @@ final class Notes {
     ///
     /// @param timeMs its own time, or 0 if it is a bridge's
     /// @param highestMs a bridged partition's highest stamp so far, or 0 if producers stamp it
-    record Stray(long offset, long digest, int envelopeHash, long timeMs, long highestMs) {
+    /// @param backMs how far its stamp is behind the highest before it, whoever gave those
+    record Stray(long offset, long digest, int envelopeHash, long timeMs, long highestMs, long backMs) {
         Stray(long offset, long digest, int envelopeHash, long timeMs) {
-            this(offset, digest, envelopeHash, timeMs, 0);
+            this(offset, digest, envelopeHash, timeMs, 0, 0);
         }
 
         Stray(long offset, long digest) {

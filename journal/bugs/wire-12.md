@@ -1,0 +1,3 @@
+# wire-12
+
+See [J-8](J-8.md).
