@@ -3,6 +3,8 @@ package dev.tidewater.kafka;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
@@ -30,6 +32,17 @@ final class AdminCalls {
                 LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
             }
         }
+    }
+
+    static boolean endsWithin(long timeoutMs, Future<?> future) {
+        try {
+            future.get(timeoutMs, TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            throw new InterruptException(e);
+        } catch (ExecutionException | TimeoutException _) {
+            // Whoever joins it gets the failure.
+        }
+        return future.isDone();
     }
 
     static <T> T join(Future<T> future) {

@@ -1,7 +1,6 @@
 package dev.tidewater.kafka;
 
 import static dev.tidewater.kafka.AdminCalls.NEWS_TIMEOUT;
-import static dev.tidewater.kafka.AdminCalls.join;
 import static dev.tidewater.kafka.AdminCalls.retrying;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
@@ -24,7 +23,6 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreatePartitionsOptions;
@@ -56,7 +54,6 @@ public final class TopicSetup {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     private final Topics kafka;
-    private final Admin admin;
     private final Duration patience;
 
     public TopicSetup(Topics kafka) {
@@ -67,7 +64,6 @@ public final class TopicSetup {
     TopicSetup(Topics kafka, Duration patience) {
         this.patience = patience;
         this.kafka = kafka;
-        this.admin = kafka.admin();
     }
 
     /// Waits until `count` brokers are up. A new cluster looks smaller than it is until all have joined.
@@ -114,7 +110,7 @@ public final class TopicSetup {
                                                         orders.get(new Partition(topic.name(), index))))))
                         .configs(TopicSettings.of(topic, durability, REPLICAS)))
                 .toList();
-        join(admin.createTopics(requests).all());
+        kafka.join(kafka.admin().createTopics(requests).all());
     }
 
     /// The brokers that are up.
@@ -150,10 +146,10 @@ public final class TopicSetup {
     /// Adds partitions to those of some existing topics that have too few.
     public void grow(List<Topic> topics) {
         Map<String, NewPartitions> lacking = lacking(topics);
-        admin.createPartitions(lacking).values().forEach((name, added) -> {
+        kafka.admin().createPartitions(lacking).values().forEach((name, added) -> {
             int wanted = requireNonNull(lacking.get(name)).totalCount();
             try {
-                join(added);
+                kafka.join(added);
             } catch (InvalidPartitionsException _) {
                 // Another process has just added them.
             }
@@ -168,7 +164,8 @@ public final class TopicSetup {
 
     /// Throws what [#grow] would, and changes nothing.
     public void checkGrowth(List<Topic> topics) {
-        join(admin.createPartitions(lacking(topics), new CreatePartitionsOptions().validateOnly(true))
+        kafka.join(kafka.admin()
+                .createPartitions(lacking(topics), new CreatePartitionsOptions().validateOnly(true))
                 .all());
     }
 
@@ -179,7 +176,7 @@ public final class TopicSetup {
     }
 
     public void delete(List<String> topics) {
-        join(admin.deleteTopics(topics).all());
+        kafka.join(kafka.admin().deleteTopics(topics).all());
     }
 
     /// Checks the settings of the job's topics, and that they and its bridged topics are those recorded in the
@@ -223,7 +220,8 @@ public final class TopicSetup {
                 .map(topic -> new NewTopic(topic.name(), topic.partitions(), (short) replicas)
                         .configs(TopicSettings.of(topic, durability, replicas)))
                 .toList();
-        Map<String, KafkaFuture<Void>> results = admin.createTopics(requests).values();
+        Map<String, KafkaFuture<Void>> results =
+                kafka.admin().createTopics(requests).values();
         for (NewTopic topic : requests) {
             try {
                 awaitCreation(topic, requireNonNull(results.get(topic.name())));
@@ -251,14 +249,15 @@ public final class TopicSetup {
     /// Leaves out the settings that the cluster refuses. Its own values for them are checked afterwards, like any.
     private void awaitCreation(NewTopic topic, KafkaFuture<Void> result) {
         try {
-            join(result);
+            kafka.join(result);
         } catch (KafkaException e) {
             if (!TopicPolicy.isRefusal(e)) {
                 throw e;
             }
-            Map<String, String> allowed = TopicPolicy.allowed(admin, topic);
+            Map<String, String> allowed = TopicPolicy.allowed(kafka.admin(), topic);
             LOG.info("Topic {} gets only the settings {}, because: {}", topic.name(), allowed, e.getMessage());
-            join(admin.createTopics(List.of(topic.configs(allowed))).all());
+            kafka.join(
+                    kafka.admin().createTopics(List.of(topic.configs(allowed))).all());
         }
     }
 
@@ -266,9 +265,10 @@ public final class TopicSetup {
     private Set<Integer> knownBrokers() {
         Set<Integer> known = new TreeSet<>();
         brokers().forEach(broker -> known.add(broker.id()));
-        Set<String> names = join(
-                admin.listTopics(new ListTopicsOptions().listInternal(true)).names());
-        join(admin.describeTopics(names).allTopicNames()).values().stream()
+        Set<String> names = kafka.join(kafka.admin()
+                .listTopics(new ListTopicsOptions().listInternal(true))
+                .names());
+        kafka.join(kafka.admin().describeTopics(names).allTopicNames()).values().stream()
                 .flatMap(topic -> topic.partitions().stream())
                 .flatMap(partition -> partition.replicas().stream())
                 .forEach(replica -> known.add(replica.id()));
@@ -301,7 +301,8 @@ public final class TopicSetup {
                 ConfigResource.Type.BROKER, brokers().iterator().next().idString());
         try {
             Config settings = requireNonNull(
-                    join(admin.describeConfigs(List.of(broker)).all()).get(broker));
+                    kafka.join(kafka.admin().describeConfigs(List.of(broker)).all())
+                            .get(broker));
             // A lone broker for trials is often left at Kafka's defaults.
             return Stream.of("default.replication.factor", "offsets.topic.replication.factor")
                     .map(settings::get)
@@ -328,7 +329,8 @@ public final class TopicSetup {
         TopicDescription described = kafka.describe(topic.name());
         ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic.name());
         Config settings = requireNonNull(
-                join(admin.describeConfigs(List.of(resource)).all()).get(resource));
+                kafka.join(kafka.admin().describeConfigs(List.of(resource)).all())
+                        .get(resource));
         int replicas = described.partitions().getFirst().replicas().size();
         List<String> faults = TopicSettings.faults(topic, durability, replicas, settings);
         int partitions = described.partitions().size();
@@ -352,7 +354,8 @@ public final class TopicSetup {
 
     private Collection<Node> brokers() {
         return retrying(TIMEOUT, () -> {
-            Collection<Node> brokers = join(admin.describeCluster().nodes());
+            Collection<Node> brokers =
+                    kafka.join(kafka.admin().describeCluster().nodes());
             if (brokers.isEmpty()) {
                 throw new TimeoutException(
                         "no broker is up at " + kafka.config().bootstrap());

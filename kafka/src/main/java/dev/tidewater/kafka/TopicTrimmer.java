@@ -1,6 +1,5 @@
 package dev.tidewater.kafka;
 
-import static dev.tidewater.kafka.AdminCalls.join;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
@@ -37,7 +36,7 @@ public final class TopicTrimmer {
         // The end comes first, since it must not include a record that has arrived after the search.
         Map<TopicPartition, Long> ends = topics.offsets(sought.keySet(), OffsetSpec.latest());
         Map<Partition, Long> offsets = new HashMap<>();
-        join(topics.admin().listOffsets(sought).all())
+        topics.join(topics.admin().listOffsets(sought).all())
                 .forEach((name, first) -> offsets.put(
                         partitionOf(name), first.offset() >= 0 ? first.offset() : requireNonNull(ends.get(name))));
         return offsets;
@@ -70,7 +69,7 @@ public final class TopicTrimmer {
                 .deleteRecords(cuts)
                 .lowWatermarks()
                 .forEach((name, deleted) ->
-                        starts.put(partitionOf(name), join(deleted).lowWatermark()));
+                        starts.put(partitionOf(name), topics.join(deleted).lowWatermark()));
         return starts;
     }
 
@@ -93,7 +92,7 @@ public final class TopicTrimmer {
         Map<ConfigResource, Collection<AlterConfigOp>> change = Map.of(
                 new ConfigResource(ConfigResource.Type.TOPIC, topic),
                 List.of(new AlterConfigOp(new ConfigEntry(setting, Long.toString(value)), AlterConfigOp.OpType.SET)));
-        join(topics.admin().incrementalAlterConfigs(change).all());
+        topics.join(topics.admin().incrementalAlterConfigs(change).all());
     }
 
     private static TopicPartition nameOf(Partition partition) {

@@ -1,18 +1,17 @@
 package dev.tidewater.kafka;
 
 import static dev.tidewater.kafka.AdminCalls.NEWS_TIMEOUT;
-import static dev.tidewater.kafka.AdminCalls.join;
 import static dev.tidewater.kafka.AdminCalls.retrying;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
 import dev.tidewater.core.log.LogGapException;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -31,7 +30,7 @@ import org.apache.kafka.common.record.TimestampType;
 /// [KafkaException] if Kafka refuses or does not answer.
 public final class Topics implements AutoCloseable {
     private final KafkaConfig config;
-    private final Admin admin;
+    private final AdminLink link;
 
     private Topics(KafkaConfig config) {
         this.config = config;
@@ -41,7 +40,7 @@ public final class Topics implements AutoCloseable {
         properties.putIfAbsent(AdminClientConfig.RETRY_BACKOFF_MAX_MS_CONFIG, 250);
         properties.putIfAbsent(AdminClientConfig.RECONNECT_BACKOFF_MAX_MS_CONFIG, 250);
         properties.putIfAbsent(AdminClientConfig.BOOTSTRAP_RESOLVE_TIMEOUT_MS_CONFIG, 10_000);
-        this.admin = Admin.create(properties);
+        this.link = new AdminLink(() -> Admin.create(properties));
     }
 
     public static Topics open(KafkaConfig config) {
@@ -80,14 +79,14 @@ public final class Topics implements AutoCloseable {
 
     /// Returns the cluster's id, or throws as [Handshake#checkCluster] does.
     private String checkCluster() {
-        String seen = join(admin.describeCluster().clusterId());
+        String seen = join(admin().describeCluster().clusterId());
         new Handshake(config.clusterId()).checkCluster(seen);
         return seen;
     }
 
     /// The topics that this client may see.
     public Set<String> names() {
-        return join(admin.listTopics().names());
+        return join(admin().listTopics().names());
     }
 
     /// May miss a topic that was created a moment ago.
@@ -125,18 +124,22 @@ public final class Topics implements AutoCloseable {
         Config settings = retrying(
                 NEWS_TIMEOUT,
                 () -> requireNonNull(
-                        join(admin.describeConfigs(List.of(resource)).all()).get(resource)));
+                        join(admin().describeConfigs(List.of(resource)).all()).get(resource)));
         ConfigEntry type = settings.get(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG);
         return type != null && TimestampType.LOG_APPEND_TIME.name.equals(type.value());
     }
 
     @Override
     public void close() {
-        admin.close(Duration.ZERO);
+        link.close();
     }
 
     Admin admin() {
-        return admin;
+        return link.client();
+    }
+
+    <T> T join(Future<T> answer) {
+        return link.join(answer);
     }
 
     KafkaConfig config() {
@@ -145,7 +148,7 @@ public final class Topics implements AutoCloseable {
 
     TopicDescription describe(String topic) {
         return requireNonNull(
-                join(admin.describeTopics(List.of(topic)).allTopicNames()).get(topic));
+                join(admin().describeTopics(List.of(topic)).allTopicNames()).get(topic));
     }
 
     private List<Long> offsets(String topic, OffsetSpec which) {
@@ -159,7 +162,7 @@ public final class Topics implements AutoCloseable {
 
     Map<TopicPartition, Long> offsets(Collection<TopicPartition> partitions, OffsetSpec which) {
         Map<TopicPartition, Long> offsets = new HashMap<>();
-        join(admin.listOffsets(partitions.stream().collect(toMap(key -> key, _ -> which)))
+        join(admin().listOffsets(partitions.stream().collect(toMap(key -> key, _ -> which)))
                         .all())
                 .forEach((partition, found) -> offsets.put(partition, found.offset()));
         return offsets;
