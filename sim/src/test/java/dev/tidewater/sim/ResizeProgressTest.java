@@ -1,9 +1,13 @@
 package dev.tidewater.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.Partitioning;
+import dev.tidewater.core.coordinator.planning.Start;
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.resize.Pause;
 import dev.tidewater.core.resize.Sizes;
 import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Resizer;
@@ -12,6 +16,8 @@ import dev.tidewater.sim.fault.Archivist;
 import dev.tidewater.sim.world.Scheduler;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Resizes beside old nodes, wrong clocks and slow lanes.
 class ResizeProgressTest {
@@ -65,6 +71,56 @@ class ResizeProgressTest {
         try (ClockScene scene = running()) {
             Cluster resized = finish(scene, begin(scene, List.of("job.exchange.all.2")), 60);
             assertThat(resized.recorded().stage(1).topic()).isEqualTo("job.exchange.all.3");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-4_000, -2_000, 2_000, 4_000})
+    void itTakesOverWhileABrokersClockIsOff(long aheadMs) {
+        try (ClockScene scene = running()) {
+            scene.source.setClock(trueMs -> trueMs + aheadMs);
+            finish(scene, begin(scene, List.of()), 180);
+        }
+    }
+
+    @Test
+    void outputGoesOnIfTheStoreIsAwayAtTheTakeoverAndTheStatusSaysWhy() {
+        try (ClockScene scene = running()) {
+            Resizer resizer = begin(scene, List.of());
+            for (Pause pause = null;
+                    pause == null || pause.isRehearsal();
+                    pause = scene.leader().resizes().view().pause()) {
+                assertThat(scene.sentMs).hasSizeLessThan(1_000);
+                Archivist.doChores(scene.cluster);
+                scene.sendFor(1);
+            }
+            Runnable mend = scene.world.network().cut((_, to) -> to.equals(scene.world.store()));
+            scene.sendFor(70);
+
+            assertThat(scene.answered().size()).isGreaterThan(scene.sentMs.size() - 10);
+            mend.run();
+            finish(scene, resizer, 120);
+        }
+    }
+
+    @Test
+    void aScheduledPlanIsNotDroppedInSilence() {
+        try (ClockScene scene = running()) {
+            var _ = begin(scene, List.of());
+            for (String worker : List.of("w1", "w2")) {
+                var _ = scene.leader().move(0, BinSet.of(0), worker, 0, Start.at(scene.trueMs() + 86_400_000));
+                scene.pass(1);
+                if (!scene.leader().moves().isEmpty()) {
+                    break;
+                }
+            }
+            for (int second = 0; second < 30; second++) {
+                Archivist.doChores(scene.cluster);
+                scene.sendFor(1);
+            }
+
+            assertThat(scene.leader().resizes().view().reason()).contains("is scheduled");
+            assertThatThrownBy(() -> scene.leader().resizes().begin(SIZES)).hasMessageContaining("is scheduled");
         }
     }
 

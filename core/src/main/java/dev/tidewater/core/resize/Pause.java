@@ -12,9 +12,6 @@ import java.util.Map;
 /// @param wallMs when the lanes should get there
 /// @param timesMs by stage. None is later than that of a stage which feeds it.
 public record Pause(long id, long wallMs, Map<Integer, Long> timesMs, boolean isRehearsal) {
-    /// A pause is lifted when output has waited so long for it.
-    public static final long PATIENCE_MS = 1_000;
-
     public SaveOrder orderFor(LaneId lane) {
         return new SaveOrder(id, requireNonNull(timesMs.get(lane.stage())), SaveOrder.RESIZE, true);
     }

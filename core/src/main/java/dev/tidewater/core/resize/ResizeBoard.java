@@ -1,5 +1,6 @@
 package dev.tidewater.core.resize;
 
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.savepoint.SavepointRun;
 import dev.tidewater.core.savepoint.SavepointSchedule;
 import java.util.List;
@@ -25,17 +26,24 @@ public final class ResizeBoard {
 
     /// How the successor is doing.
     ///
-    /// @param isLevel whether it is worth trying a pause
+    /// @param lagMs that of its slowest worker, or [Long#MAX_VALUE] until it runs
     /// @param reached the id of the pause at which all of its bins stand, or 0
+    /// @param late a lane that has yet to reach the pause
+    /// @param problems those that its status lists
     /// @param failure why it can never take over
     public record Report(
             int incarnation,
-            boolean isLevel,
+            long lagMs,
             long reached,
-            @Nullable String failure) {}
+            @Nullable LaneId late,
+            List<String> problems,
+            @Nullable String failure) {
+        /// Of a successor that has not been heard.
+        public static final Report NONE = new Report(0, Long.MAX_VALUE, 0, null, List.of(), null);
+    }
 
     private volatile @Nullable Orders orders;
-    private volatile Report report = new Report(0, false, 0, null);
+    private volatile Report report = Report.NONE;
     private volatile @Nullable Takeover takeover;
     private volatile @Nullable ResizeBoard successor;
     private volatile @Nullable Pause rehearsal;

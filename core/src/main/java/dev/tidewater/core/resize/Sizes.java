@@ -6,6 +6,8 @@ import java.util.Optional;
 
 /// How many lanes and bins a job has. See [JobSpec].
 public record Sizes(int lanes, int bins, int exchangeLanes, int exchangeBins) {
+    public static final int MAX_LANES = 4096;
+
     public static Sizes of(JobSpec spec) {
         return new Sizes(spec.lanes(), spec.bins(), spec.exchangeLanes(), spec.exchangeBins());
     }
@@ -33,6 +35,9 @@ public record Sizes(int lanes, int bins, int exchangeLanes, int exchangeBins) {
                     ("the job has %d %slanes, and keys keep their order only with a multiple of that, such as %d;"
                                     + " for another number, restore a final savepoint")
                             .formatted(before, kind, 2 * before));
+        }
+        if (lanes > MAX_LANES) {
+            return Optional.of("a job can have at most %d %slanes".formatted(MAX_LANES, kind));
         }
         return bins < lanes || bins > BinSet.MAX_BINS
                 ? Optional.of("%1$d %2$slanes need at least as many %2$sbins, and the limit is %3$d"

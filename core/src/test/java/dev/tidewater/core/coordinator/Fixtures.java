@@ -36,6 +36,7 @@ public final class Fixtures {
     /// A clock that moves only when told to.
     public static final class HandClock implements Clock {
         public long elapsedMs;
+        public long aheadMs;
 
         @Override
         public long nowNs() {
@@ -44,7 +45,7 @@ public final class Fixtures {
 
         @Override
         public long wallMs() {
-            return 1_800_000_000_000L + elapsedMs;
+            return 1_800_000_000_000L + elapsedMs + aheadMs;
         }
     }
 }

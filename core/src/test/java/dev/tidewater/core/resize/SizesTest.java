@@ -21,4 +21,10 @@ class SizesTest {
         assertThat(new Sizes(4, 12, 3, 6).whyNotAfter(present).orElseThrow()).contains("2 exchange lanes");
         assertThat(new Sizes(8, 7, 2, 6).whyNotAfter(present).orElseThrow()).contains("at least as many bins");
     }
+
+    @Test
+    void aResizeKeepsTheLimitOnLanes() {
+        assertThat(new Sizes(4096, 4096, 2, 6).whyNotAfter(present)).isEmpty();
+        assertThat(new Sizes(8192, 8192, 2, 6).whyNotAfter(present)).contains("a job can have at most 4096 lanes");
+    }
 }

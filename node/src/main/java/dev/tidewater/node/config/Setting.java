@@ -5,6 +5,7 @@ import static dev.tidewater.node.config.Values.listOf;
 
 import dev.tidewater.core.coordinator.runtime.StuckPolicy;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.resize.Sizes;
 import dev.tidewater.kafka.Durability;
 import dev.tidewater.kafka.Fencing;
 import java.net.InetSocketAddress;
@@ -40,11 +41,12 @@ public final class Setting<T> {
             "the file's format");
 
     public static final Setting<String> JOB = of("job", Setting::job, null, "fleet, or the job's .jar file");
-    public static final Setting<Integer> LANES = of("lanes", between(1, 4096), "4", "partitions of each input topic");
+    public static final Setting<Integer> LANES =
+            of("lanes", between(1, Sizes.MAX_LANES), "4", "partitions of each input topic");
     public static final Setting<Integer> BINS =
             of("bins", between(1, BinSet.MAX_BINS), "1024", "bins of each first stage");
     public static final Setting<Integer> EXCHANGE_LANES =
-            of("exchange-lanes", between(1, 4096), null, "lanes of each later stage");
+            of("exchange-lanes", between(1, Sizes.MAX_LANES), null, "lanes of each later stage");
     public static final Setting<Integer> EXCHANGE_BINS =
             of("exchange-bins", between(1, BinSet.MAX_BINS), null, "bins of each later stage");
     public static final Setting<Durability> DURABILITY =

@@ -283,7 +283,11 @@ final class Endpoints {
         if (number > JobVersion.FIRST + before.versions().size() + 1) {
             throw new UserError("There is no version " + (number - 1) + " for this one to follow.");
         }
-        GraphChange change = versions.get().check(before, id, atMs == 0 ? System.currentTimeMillis() : atMs);
+        GraphChange change = versions.get()
+                .check(
+                        before,
+                        id,
+                        atMs == 0 ? loop.view(Coordinator::round).at().wallMs() : atMs);
         GraphChange.Exchanges exchanges = change.exchanges();
         new ExtensionGuard(cluster).beforeUpgrade();
         return loop.command(leader -> leader.upgrade(number, id, atMs, exchanges));

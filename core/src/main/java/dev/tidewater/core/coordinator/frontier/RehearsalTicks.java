@@ -31,8 +31,7 @@ final class RehearsalTicks {
 
     /// Returns whether it appended anything.
     boolean advance(Pause rehearsal, long nowMs, long wallMs) {
-        long sinceMs = wallMs - rehearsal.wallMs();
-        if (sinceMs <= 0 || sinceMs > Pause.PATIENCE_MS || !turns.isDue(nowMs)) {
+        if (wallMs <= rehearsal.wallMs() || !turns.isDue(nowMs)) {
             return false;
         }
         boolean ticked = false;

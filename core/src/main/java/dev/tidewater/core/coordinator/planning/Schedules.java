@@ -78,10 +78,14 @@ public final class Schedules {
         long wallMs = clock.wallMs();
         return ledger.state().schedules().entrySet().stream()
                 .map(planned -> new Turn(
-                        planned.getKey(),
-                        Daily.of(planned.getKey()).nextMs(Math.max(planned.getValue(), wallMs - Daily.GRACE_MS))))
+                        planned.getKey(), Daily.of(planned.getKey()).nextMs(doneThroughMs(planned.getValue(), wallMs))))
                 .filter(turn -> turn.atMs() - LEAD_MS <= wallMs)
                 .findFirst();
+    }
+
+    /// A turn that is too far ahead to have been planned yet was planned by clocks that had leapt.
+    private static long doneThroughMs(long plannedMs, long wallMs) {
+        return plannedMs > wallMs + 2 * LEAD_MS ? wallMs : Math.max(plannedMs, wallMs - Daily.GRACE_MS);
     }
 
     /// An operator may have removed it while its plan was worked out.

@@ -4,6 +4,7 @@ import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.ledger.Saving;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.resize.Pause;
@@ -49,6 +50,14 @@ record PausingLanes(List<Lane> lanes) {
                                 .count()
                         == lanes.size()
                 && lanes.stream().allMatch(lane -> lane.hold() == Lane.Hold.NONE);
+    }
+
+    /// The first that has not reached a pause.
+    Optional<LaneId> lateFor(Pause pause) {
+        return lanes.stream()
+                .filter(lane -> !new PausingLanes(List.of(lane)).haveReached(pause))
+                .map(Lane::id)
+                .findFirst();
     }
 
     boolean hasAnyStopped(Pause pause) {

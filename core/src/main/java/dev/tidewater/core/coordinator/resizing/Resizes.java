@@ -23,6 +23,7 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.model.TopicNames;
+import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.resize.Pause;
 import dev.tidewater.core.resize.ResizeBoard;
 import dev.tidewater.core.resize.ResizeRun;
@@ -47,8 +48,14 @@ import org.jspecify.annotations.Nullable;
 ///
 /// The driver does what needs the store or the job's record; see [#recorded].
 public final class Resizes {
-    /// The rest after a pause in vain doubles up to so many times.
-    private static final int MOST_DOUBLINGS = 5;
+    /// No pause is tried while a worker is further behind. Whether it is near enough shows in the rehearsal.
+    private static final long LEVEL_MS = 1_000;
+    /// A step that takes longer is listed as a problem, and no pause stands for longer.
+    private static final long SLOW_MS = 60_000;
+    /// A successor that has come no closer for so long is given up.
+    private static final long HOPELESS_MS = 30 * 60_000;
+    /// Output waits for the store once the takeover is decided.
+    private static final long SLOW_STORE_MS = 3_000;
 
     private record Locating(
             Map<Integer, List<Progress>> bridged,
@@ -71,9 +78,17 @@ public final class Resizes {
     private final Losses losses;
 
     private @Nullable Locating locating;
+    /// Shows that the store answers, without which a takeover cannot be finished.
+    private @Nullable CompletableFuture<?> storeProbe;
+
+    private Tries tries = new Tries();
+    private long leastLagMs = Long.MAX_VALUE;
+
+    // These go by the monotonic clock.
     private long firstStopMs = Long.MAX_VALUE;
-    private long restUntilMs;
-    private int doublings;
+    private long dueMs = Long.MAX_VALUE;
+    private long stepBeganMs;
+    private long gainedMs;
 
     public Resizes(
             CoordinatorContext context, Collection<Lane> all, Savepoints savepoints, Delays delays, Losses losses) {
@@ -85,6 +100,7 @@ public final class Resizes {
         this.savepoints = savepoints;
         this.delays = delays;
         this.losses = losses;
+        beginStep();
     }
 
     /// Begins a resize. A size of 0 stays as it is. Asking again for the same sizes is harmless.
@@ -110,7 +126,6 @@ public final class Resizes {
         sizes.whyNotAfter(present).or(this::obstacle).ifPresent(why -> {
             throw refused(why);
         });
-        doublings = 0;
         int incarnation = TopicNames.freeIncarnation(layout.graph().name(), last.incarnation(), taken);
         return record(ResizeRun.of(incarnation, sizes, State.SAVING, last.lastPause()));
     }
@@ -128,7 +143,20 @@ public final class Resizes {
                         > context.clock().wallMs()) {
             return Optional.of("an upgrade has yet to begin; resize the job after that");
         }
-        return Optional.ofNullable(savepoints.obstacle());
+        return waitingPlan().or(() -> Optional.ofNullable(savepoints.obstacle()));
+    }
+
+    /// A plan names the bins of one layout, so a takeover would drop it. Daily ones are made anew.
+    private Optional<String> waitingPlan() {
+        long laterMs = context.clock().wallMs() + SLOW_MS;
+        return ledger.state().plans().stream()
+                .filter(stored -> stored.plan().kind() != Plan.Kind.DAILY && stored.pendingSteps() > 0)
+                .filter(stored -> stored.isApplied() && stored.state() != Plan.State.CANCELLED)
+                .filter(stored -> Math.max(stored.startAtMs(), stored.plan().plannedMs()) > laterMs)
+                .map(stored ->
+                        "plan %d is scheduled, and would not fit the new bins; cancel it, or resize the job after it"
+                                .formatted(stored.id()))
+                .findFirst();
     }
 
     /// Gives up the resize under way. The job goes on as it was.
@@ -206,8 +234,45 @@ public final class Resizes {
 
     private CompletableFuture<ResizeRun> record(ResizeRun next) {
         locating = null;
+        if (storeProbe != null) {
+            storeProbe.cancel(false);
+            storeProbe = null;
+        }
         firstStopMs = Long.MAX_VALUE;
+        dueMs = Long.MAX_VALUE;
+        if (next.state() != view().state()) {
+            beginStep();
+        }
         return ledger.decide(new ClusterRecord.ResizeChanged(next), () -> next);
+    }
+
+    private void beginStep() {
+        tries = new Tries();
+        leastLagMs = Long.MAX_VALUE;
+        stepBeganMs = context.clock().nowMs();
+        gainedMs = stepBeganMs;
+    }
+
+    /// A step that takes long, with what ails the successor.
+    public Stream<String> problems() {
+        ResizeRun run = ledger.state().resize();
+        if (run == null || run.state() == State.FAILED) {
+            return Stream.empty();
+        }
+        long tookMs = context.clock().nowMs() - stepBeganMs;
+        if (tookMs < (run.state() == State.DECIDED ? SLOW_STORE_MS : SLOW_MS)) {
+            return Stream.empty();
+        }
+        String step = switch (run.state()) {
+            case SAVING -> "taking its savepoint";
+            case DIVIDING -> "dividing the state";
+            case FOLLOWING -> "catching up";
+            case DECIDED, DONE, FAILED -> "holding up all output to note its takeover in the store";
+        };
+        String slow = "the resize has been %s for %d s, and nothing is trimmed meanwhile%s"
+                .formatted(step, tookMs / 1000, run.reason() == null ? "" : "; " + run.reason());
+        return Stream.concat(
+                Stream.of(slow), reportOf(run).problems().stream().map(problem -> "in the new layout, " + problem));
     }
 
     private void change(ResizeRun next) {
@@ -248,19 +313,32 @@ public final class Resizes {
         if (board != null) {
             board.post(new ResizeBoard.Orders(run, Succeeding.choicesIn(ledger.state())));
         }
+        return reportOf(run);
+    }
+
+    private ResizeBoard.Report reportOf(ResizeRun run) {
+        ResizeBoard board = context.board().resize.successor();
         return board != null && board.report().incarnation() == run.incarnation()
                 ? board.report()
-                : new ResizeBoard.Report(run.incarnation(), false, 0, null);
+                : ResizeBoard.Report.NONE;
     }
 
     private void follow(ResizeRun run, ResizeBoard.Report successor) {
-        String failure = lanes.whyApartSince(run.savedMs()).orElse(successor.failure());
+        String failure =
+                lanes.whyApartSince(run.savedMs()).or(this::waitingPlan).orElse(successor.failure());
         Pause pause = run.pause();
+        long nowMs = context.clock().nowMs();
+        if (successor.lagMs() < leastLagMs || successor.lagMs() <= LEVEL_MS) {
+            leastLagMs = successor.lagMs();
+            gainedMs = nowMs;
+        }
         if (failure != null) {
             change(run.in(State.FAILED, failure));
+        } else if (nowMs - gainedMs > HOPELESS_MS) {
+            change(run.in(State.FAILED, "the new layout has come no closer to the present one for half an hour"));
         } else if (pause != null) {
-            await(run, pause, successor.reached() == pause.id());
-        } else if (successor.isLevel() && context.clock().wallMs() >= restUntilMs) {
+            await(run, pause, successor);
+        } else if (successor.lagMs() <= LEVEL_MS && tries.hasRested(nowMs)) {
             savepoints.holdSchedule();
             if (savepoints.isIdle()) {
                 change(run.pausing(nextPause(run, true)));
@@ -268,35 +346,56 @@ public final class Resizes {
         }
     }
 
-    private void await(ResizeRun run, Pause pause, boolean hasSuccessorReached) {
-        long wallMs = context.clock().wallMs();
+    private void await(ResizeRun run, Pause pause, ResizeBoard.Report successor) {
+        long nowMs = context.clock().nowMs();
+        if (dueMs == Long.MAX_VALUE) {
+            dueMs = nowMs + Math.clamp(pause.wallMs() - context.clock().wallMs(), 0, SLOW_MS);
+        }
         if (lanes.hasAnyStopped(pause)) {
-            firstStopMs = Math.min(firstStopMs, wallMs);
+            firstStopMs = Math.min(firstStopMs, nowMs);
         }
+        boolean isReached = successor.reached() == pause.id() && (pause.isRehearsal() || lanes.haveReached(pause));
+        if (isReached && storeProbe == null) {
+            storeProbe = context.logbook().read(Logbook.Stopped.NAME);
+            locating = pause.isRehearsal() ? null : locate();
+        }
+        boolean isReady = isReached && hasStoreAnswered();
         String missed = lanes.whyMissed(pause).orElse(null);
-        boolean haveAllReached = hasSuccessorReached && lanes.haveReached(pause);
-        if (haveAllReached && locating == null) {
-            locating = locate();
-        }
-        if (hasSuccessorReached && pause.isRehearsal()) {
+        long patienceMs = tries.patienceMs(pause);
+        if (isReady && pause.isRehearsal()) {
             change(savepoints.isIdle() ? run.pausing(nextPause(run, false)) : run.in(State.FOLLOWING, null));
-        } else if (haveAllReached && locating != null && locating.isDone()) {
+        } else if (isReady && locating != null && locating.isDone()) {
             change(run.decided(takeoverAt(pause, locating)));
-        } else if (missed != null || wallMs - Math.min(firstStopMs, pause.wallMs()) > Pause.PATIENCE_MS) {
-            if (!pause.isRehearsal()) {
-                restUntilMs = Savepoints.cutTimeMs(wallMs, Math.min(doublings++, MOST_DOUBLINGS));
-            }
-            String late = hasSuccessorReached ? "the present layout" : "the new layout";
-            change(run.in(
-                    State.FOLLOWING,
-                    requireNonNullElse(missed, late + " did not reach the last agreed time within a second")));
+        } else if (missed != null
+                || nowMs - patienceMs > (pause.isRehearsal() ? dueMs : firstStopMs)
+                || nowMs - SLOW_MS > dueMs) {
+            String why = requireNonNullElse(
+                    missed, "%s within %d s".formatted(whatIsLate(pause, successor), patienceMs / 1000));
+            tries.onFailed(pause, nowMs);
+            change(run.in(tries.areUsedUp() ? State.FAILED : State.FOLLOWING, why));
         }
+    }
+
+    private boolean hasStoreAnswered() {
+        return storeProbe != null && storeProbe.isDone();
+    }
+
+    private String whatIsLate(Pause pause, ResizeBoard.Report successor) {
+        Optional<LaneId> own = pause.isRehearsal() ? Optional.empty() : lanes.lateFor(pause);
+        if (own.isPresent()) {
+            return "lane " + own.get() + " of the present layout did not reach the agreed time";
+        }
+        if (successor.reached() != pause.id()) {
+            return (successor.late() == null ? "" : "lane " + successor.late() + " of ")
+                    + "the new layout did not reach the agreed time";
+        }
+        return hasStoreAnswered() ? "Kafka did not prove where the topics end" : "the store did not answer";
     }
 
     /// A bridge keeps its stage behind the clock, and every stage is to stop at the same moment.
     private Pause nextPause(ResizeRun run, boolean isRehearsal) {
         long nowMs = context.clock().wallMs();
-        long wallMs = Savepoints.cutTimeMs(nowMs, 0);
+        long wallMs = Savepoints.cutTimeMs(nowMs, tries.noticeDoublings());
         Map<Integer, Long> timesMs = new TreeMap<>();
         layout.stages().forEach(stage -> timesMs.put(stage.index(), Math.max(run.savedMs(), wallMs - lagMs(stage))));
         return new Pause(Math.max(run.lastPause() + 1, nowMs), wallMs, timesMs, isRehearsal);

@@ -9,23 +9,23 @@ import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.runtime.Every;
 import dev.tidewater.core.coordinator.savepoints.Savepoints;
 import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.core.coordinator.view.StuckView;
 import dev.tidewater.core.resize.Pause;
 import dev.tidewater.core.resize.ResizeBoard;
 import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.core.resize.Takeover;
 import dev.tidewater.core.savepoint.SavepointRun;
 import java.util.Collection;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// What the leader of a resized job does until its lanes have taken over. It follows the orders of the former layout's
 /// [Resizes], and reports to that.
 public final class Succeeding {
-    /// No pause is tried while a worker is further behind. Whether it is near enough shows in the rehearsal.
-    private static final long LEVEL_MS = 1_000;
-
     private final CoordinatorContext context;
     private final ResizeBoard board;
     private final Collection<Lane> all;
@@ -33,7 +33,7 @@ public final class Succeeding {
     private final Savepoints savepoints;
     private final Supplier<StatusView> status;
     private final Every looks = new Every(1_000);
-    private boolean isLevel;
+    private @Nullable StatusView seen;
 
     public Succeeding(
             CoordinatorContext context, Collection<Lane> all, Savepoints savepoints, Supplier<StatusView> status) {
@@ -73,16 +73,26 @@ public final class Succeeding {
     private void follow(ResizeRun run, boolean hasChoices) {
         Pause pause = run.pause();
         lanes.order(pause, run.lastPause());
-        if (looks.isDue(context.clock().nowMs())) {
-            StatusView now = status.get();
-            isLevel = now.running()
-                    && now.workers().stream().allMatch(worker -> !worker.alive() || worker.lagMs() <= LEVEL_MS);
+        if (looks.isDue(context.clock().nowMs()) || seen == null) {
+            seen = status.get();
         }
+        long lagMs = seen.workers().stream()
+                .filter(StatusView.WorkerView::alive)
+                .mapToLong(StatusView.WorkerView::lagMs)
+                .max()
+                .orElse(0);
+        // No command reaches this layout, and the two would differ after a skip.
+        Optional<String> stuck = seen.stuck().stream()
+                .filter(StuckView::awaitsOperator)
+                .map(input -> "the input " + input.id() + " hangs in the new layout")
+                .findFirst();
         board.post(new ResizeBoard.Report(
                 run.incarnation(),
-                isLevel,
+                seen.running() ? lagMs : Long.MAX_VALUE,
                 pause != null && hasChoices && lanes.haveReached(pause) ? pause.id() : 0,
-                lanes.whyApartSince(run.savedMs()).orElse(null)));
+                pause == null ? null : lanes.lateFor(pause).orElse(null),
+                seen.problems(),
+                lanes.whyApartSince(run.savedMs()).or(() -> stuck).orElse(null)));
     }
 
     static ResizeBoard.Choices choicesIn(ClusterState state) {

@@ -8,6 +8,7 @@ import dev.tidewater.core.log.Log;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.resize.Takeover;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.holding.Holding;
 import dev.tidewater.core.worker.holding.Ownership;
@@ -62,6 +63,7 @@ final class SentCheck implements AutoCloseable {
         if (copy.cursor.position() < holding.checkpointOffset()
                 || (isPassable && timeMs <= ledger.status(suspect.bin).current().timeMs())
                 || timeMs < holding.reachedMs()
+                || wasAnsweredByFormerLayout(timeMs)
                 || (ledger.saving() != null && ledger.saving().countsOn(suspect.bin, timeMs))
                 || (!isPassable && timeMs < ownership.reportedMs())
                 || timeMs
@@ -92,6 +94,11 @@ final class SentCheck implements AutoCloseable {
             return Answer.SENT;
         }
         return own.stream().allMatch(ExchangeScan::isOver) ? Answer.NOT_SENT : Answer.NOT_KNOWN_YET;
+    }
+
+    private boolean wasAnsweredByFormerLayout(long timeMs) {
+        Takeover takeover = ledger.takeover();
+        return takeover != null && !stage.isAdded() && timeMs < takeover.timeMs(stage.index());
     }
 
     private IntStream allChannels() {

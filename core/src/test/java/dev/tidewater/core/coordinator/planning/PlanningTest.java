@@ -370,4 +370,17 @@ class PlanningTest {
 
         assertThatThrownBy(() -> later.leader().applyPreview(shown, 0)).hasMessageContaining("there is no preview");
     }
+
+    @Test
+    void dailyRebalancesGoOnAfterOneWasPlannedInALeap() {
+        Rig rig = withAnEmptyWorker();
+        long atMs = rig.clock.wallMs() / 1_000 * 1_000 + 60_000;
+        rig.await(rig.leader().schedules().add(dailyAt(atMs)));
+        rig.clock.aheadMs = 7 * DAY_MS + 60_000;
+        rig.run(20_000);
+        rig.clock.aheadMs = DAY_MS;
+        rig.run(20_000);
+
+        assertThat(rig.leader().plans()).extracting(PlanView::startAtMs).contains(atMs + 7 * DAY_MS, atMs + DAY_MS);
+    }
 }

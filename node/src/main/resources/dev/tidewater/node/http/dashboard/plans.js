@@ -26,12 +26,12 @@ export function drawPlans({all, askedId, plan}, workers) {
   emptyWorkers = workers.filter(worker => worker.bins === 0).map(worker => worker.name);
   $('no-plans').hidden = Boolean(plan);
   $('plan').hidden = $('plan-choice').hidden = !plan;
+  const others = all.filter(each => each.id !== plan?.id && isUnderWay(each));
+  show($('other-plans'), ...(others.length === 0 ? [] : [`Also pending: ${others.map(name).join('; ')}.`]));
   if (!plan) return;
   chosenId = plan.id;
   show($('plan-choice'), ...all.map(each => html('option', {value: each.id}, `${name(each)}, ${stateOf(each)[0]}`)));
   $('plan-choice').value = plan.id;
-  const others = all.filter(each => each.id !== plan.id && isUnderWay(each));
-  show($('other-plans'), ...(others.length === 0 ? [] : [`Also pending: ${others.map(name).join('; ')}.`]));
   drawPlan(plan);
 }
 
