@@ -10,11 +10,13 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.tidewater.testing.KnownBug;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -185,6 +187,19 @@ class JsonFieldsTest {
         assertThat(written(Invoice.class, new Invoice())).isEqualTo("{'cents':700,'euros':7,'free':false}");
         assertThat(formerly(() -> read(Order.class, order)).discount).isZero();
         assertThat(formerly(() -> written(Invoice.class, new Invoice()))).isEqualTo("{'euros':7,'free':false}");
+    }
+
+    static final class Counting extends Alert {
+        private final LongAdder count = new LongAdder();
+    }
+
+    @Test
+    @KnownBug(id = "logic-3", failsWith = "the unseen count")
+    void anUnseenFieldThatStateCannotHoldIsWrittenToo() {
+        Counting alert = new Counting();
+        alert.count.add(137);
+
+        assertThat(written(Alert.class, alert)).as("the unseen count").contains("137");
     }
 
     @Test

@@ -104,6 +104,17 @@ class JsonValuesTest {
     }
 
     @Test
+    void aSinkIsRefusedAShapeThatItWouldNotWrite() {
+        record Seen(
+                @JsonFormat(shape = JsonFormat.Shape.NUMBER) Instant at) {}
+
+        assertThat(Jsons.toleratedFlaws(Use.SINK, Seen.class))
+                .singleElement()
+                .asString()
+                .contains("as a number");
+    }
+
+    @Test
     void aTimeOfDayIsNotBent() {
         assertThatIllegalArgumentException().isThrownBy(() -> read(Time.class, "'25:61:00'"));
         assertThat(written(Time.class, read(Time.class, "'9:30:00'"))).isEqualTo("'09:30:00'");

@@ -1,5 +1,6 @@
 package dev.tidewater.api.json;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
@@ -19,6 +20,7 @@ import com.fasterxml.jackson.databind.ser.impl.UnsupportedTypeSerializer;
 import com.fasterxml.jackson.databind.ser.std.BeanSerializerBase;
 import dev.tidewater.api.Form;
 import dev.tidewater.api.Use;
+import dev.tidewater.api.fields.IsoTimes;
 import dev.tidewater.api.graph.CodecFlaws;
 import java.util.ArrayList;
 import java.util.List;
@@ -139,6 +141,17 @@ final class JsonFlaws {
         }
         if (!isLibrary(type.getRawClass())) {
             inspectClosely(type, reader, writer);
+        }
+    }
+
+    /// [Times] has no numbers, but for a year that it reads.
+    void inspectFormat(JavaType type, @Nullable AnnotatedMember member) {
+        JsonFormat format = member == null ? null : member.getAnnotation(JsonFormat.class);
+        if (format != null
+                && format.shape().isNumeric()
+                && IsoTimes.KINDS.stream().anyMatch(kind -> type.hasRawClass(kind.type()))) {
+            lateInWriting.add("JSON writes no %s as a number: declare a long, or take the shape out of its @JsonFormat"
+                    .formatted(type.getRawClass().getName()));
         }
     }
 

@@ -97,6 +97,7 @@ final class JsonForms {
                 !type.isContainerType() && !type.isReferenceType() && typeInfoOf(description, member) != null;
         if (inspect && !hasCases) {
             flaws.inspect(type);
+            flaws.inspectFormat(type, member);
         }
         if (type.isEnumType()) {
             return constantsOf(raw, member);
