@@ -98,6 +98,8 @@ class ResizeProgressTest {
             scene.sendFor(70);
 
             assertThat(scene.answered().size()).isGreaterThan(scene.sentMs.size() - 10);
+            assertThat(scene.problems())
+                    .anyMatch(problem -> problem.matches("the resize .* the store did not answer .*"));
             mend.run();
             finish(scene, resizer, 120);
         }

@@ -10,7 +10,10 @@ import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.sim.cluster.Janitor;
+import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.log.Stored;
+import dev.tidewater.sim.world.Machine;
+import dev.tidewater.sim.world.Scheduler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -132,6 +135,61 @@ class SetTimeBackTest {
 
             assertThatThrownBy(() -> setTimeBack(scene)).hasMessageContaining("no lane's time is ahead");
         }
+    }
+
+    @Test
+    void aLaneThatHasNotReportedItsLeapIsSetBackToo() {
+        try (ClockScene scene = running(Formats.NEWEST)) {
+            scene.sendFor(20);
+            leap(scene);
+            scene.killAll();
+            scene.pass(5);
+            List<Machine> workers =
+                    scene.cluster.workers().stream().map(Node::machine).toList();
+            Runnable mend = scene.world
+                    .network()
+                    .slow((from, to) -> scene.source.equals(from) && workers.contains(to), () -> 1_500 * Scheduler.MS);
+            scene.startAll();
+            for (int tries = 0;
+                    scene.cluster.leader() == null
+                            || scene.problems().stream().noneMatch(problem -> problem.contains("set-time-back"));
+                    tries++) {
+                assertThat(tries).isLessThan(1_000);
+                scene.world.scheduler().runFor(50 * Scheduler.MS);
+            }
+            mend.run();
+
+            assertItComesBack(scene);
+        }
+    }
+
+    @Test
+    void anEarlierStampThatWasOverruledRulesOutNoLaterPoint() {
+        try (ClockScene scene = new ClockScene(partitioning)) {
+            scene.source.setClock(trueMs -> trueMs + EIGHT_DAYS_MS);
+            scene.sendFor(1);
+            scene.source.setClock(trueMs -> trueMs);
+            Janitor.employ(scene.cluster, _ -> {});
+            for (int round = 0; round < 4; round++) {
+                scene.sendFor(5);
+                scene.pass(320);
+            }
+            scene.sendFor(1);
+            leap(scene);
+
+            assertItComesBack(scene);
+            assertThat(scene.leader().losses())
+                    .noneMatch(loss ->
+                            Objects.equals(requireNonNull(loss.outcome()).pointMs(), Outcome.JOBS_START));
+        }
+    }
+
+    private static void leap(ClockScene scene) {
+        scene.world.scheduler().stepWallClocks(EIGHT_DAYS_MS);
+        scene.sendFor(2);
+        scene.world.scheduler().stepWallClocks(-EIGHT_DAYS_MS);
+        scene.sendFor(5);
+        scene.pass(10);
     }
 
     private ClockScene running(int format) {

@@ -25,8 +25,8 @@ import dev.tidewater.core.coordinator.load.LatencyHistory;
 import dev.tidewater.core.coordinator.load.Loads;
 import dev.tidewater.core.coordinator.load.MoveBudget;
 import dev.tidewater.core.coordinator.load.TopViews;
+import dev.tidewater.core.coordinator.losses.Leaps;
 import dev.tidewater.core.coordinator.losses.Losses;
-import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.coordinator.membership.DirectionSender;
 import dev.tidewater.core.coordinator.membership.FailureDetector;
 import dev.tidewater.core.coordinator.membership.Member;
@@ -50,8 +50,6 @@ import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.coordinator.view.StuckView;
 import dev.tidewater.core.coordinator.view.TopView;
 import dev.tidewater.core.ledger.LedgerReader;
-import dev.tidewater.core.log.AgreedClock;
-import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Loss;
 import dev.tidewater.core.message.CoordinatorMessage.Directions;
@@ -540,21 +538,7 @@ public final class Leader {
 
     /// See [Coordinator#setTimeBack].
     CompletableFuture<List<Loss>> setTimeBack(long presentMs, Map<LaneId, Long> firstAhead) {
-        List<Sighting> leaps = new TreeMap<>(firstAhead)
-                .entrySet().stream()
-                        .filter(first -> loads.aheadMs(first.getKey()) > AgreedClock.TOLERANCE_MS)
-                        .map(first -> Sighting.leaptFrom(
-                                context.layout()
-                                        .stage(first.getKey().stage())
-                                        .partition(first.getKey().index()),
-                                first.getValue(),
-                                lane(first.getKey()).ledger().all(),
-                                presentMs))
-                        .toList();
-        if (leaps.isEmpty()) {
-            throw new RefusedException(RefusedException.Kind.INVALID, "no lane's time is ahead of the clocks");
-        }
-        return losses.accept(new Recovery.SetBack(leaps));
+        return losses.accept(Leaps.find(context, lanes.values(), loads::aheadMs, presentMs, firstAhead));
     }
 
     Upgrader upgrader() {
@@ -614,6 +598,7 @@ public final class Leader {
                         context.store().problems(),
                         repeater.problems(),
                         savepoints.problems(),
+                        resizes.problems(),
                         context.board().tables.problems(clock.nowMs()),
                         notice.problems().stream())
                 .flatMap(Function.identity());
