@@ -16,6 +16,7 @@ import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.world.Scheduler;
 import dev.tidewater.state.savepoint.Savepoint;
+import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,6 +97,22 @@ class SameKafkaTest {
 
             assertThat(shop.run().state()).isEqualTo(SavepointRun.State.FAILED);
             assertThat(shop.run().reason()).contains("lost records");
+        }
+    }
+
+    @Test
+    void aSavepointWhoseManifestCannotBeWrittenFailsAndIsWrittenAgain() throws IOException {
+        try (Shop shop = withLanes(1)) {
+            sendToAllKeys(shop);
+            shop.ask(true);
+            shop.await(() -> shop.run().state() == SavepointRun.State.SAVING);
+            CheckpointStore place = shop.cluster.archive().at(shop.run().url());
+            place.deleteAll("savepoint", place.list("savepoint"));
+            shop.pass(90);
+
+            assertThat(shop.run().state()).isEqualTo(SavepointRun.State.FAILED);
+            assertThat(shop.run().reason()).contains("has been emptied");
+            assertThat(shop.stop().job().items()).isEqualTo(20);
         }
     }
 

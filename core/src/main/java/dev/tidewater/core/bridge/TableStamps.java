@@ -18,7 +18,13 @@ public final class TableStamps {
         this.earlyBefore = spec.loadedBefore().containsKey(partition.topic())
                 ? Long.MAX_VALUE
                 : offsetOf(spec.beginning().earlyBefore(), partition);
-        this.firstMs = Math.max(spec.startMs(partition.topic()), SourceOrder.FIRST_MS) + 1;
+        this.firstMs = firstMs(spec, partition.topic());
+    }
+
+    /// The first time that none of the lanes which bridge a topic had reached when the job began.
+    public static long firstMs(JobSpec spec, String topic) {
+        return Math.max(Math.max(spec.startMs(topic), spec.beginning().reachedMs(topic, 0, 1)), SourceOrder.FIRST_MS)
+                + 1;
     }
 
     private static long offsetOf(Map<String, List<Long>> offsets, Partition partition) {

@@ -1,12 +1,14 @@
 package dev.tidewater.core.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tidewater.core.savepoint.SavepointSchedule;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/// How a restored job enters those of its inputs that do not simply go on at the savepoint's time. All go by topic.
+/// How a restored job begins, where it does not simply go on at the savepoint's time. Inputs go by their topics.
 ///
 /// @param timesMs for an input that begins at another time, the first time that each of its former lanes had not
 /// touched
@@ -14,17 +16,25 @@ import org.jspecify.annotations.Nullable;
 /// @param moved the inputs that are other topics than the savepoint's job read under their names
 /// @param resent those of them whose waiting records are left out, since the operator is asked to send them again
 /// @param movedTables the shared tables that have rows from another topic, by this restore or an earlier one
+/// @param schedule the one that it has taken over, if any
 public record Beginning(
         Map<String, List<Long>> timesMs,
         Map<String, List<Long>> earlyBefore,
         List<String> moved,
         List<String> resent,
-        List<String> movedTables) {
-    public static final Beginning USUAL = new Beginning(Map.of(), Map.of(), List.of(), List.of(), List.of());
+        List<String> movedTables,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SavepointSchedule schedule) {
+    public static final Beginning USUAL = new Beginning(Map.of(), Map.of(), List.of(), List.of(), List.of(), null);
+
+    public Beginning with(@Nullable SavepointSchedule kept) {
+        return new Beginning(timesMs, earlyBefore, moved, resent, movedTables, kept);
+    }
 
     /// What still holds after a resize, or null if nothing does.
     public @Nullable Beginning lasting() {
-        return movedTables.isEmpty() ? null : new Beginning(Map.of(), Map.of(), List.of(), List.of(), movedTables);
+        return movedTables.isEmpty()
+                ? null
+                : new Beginning(Map.of(), Map.of(), List.of(), List.of(), movedTables, null);
     }
 
     /// The latest time that any key of one of an input's lanes had reached, or 0 if the input has no times of its own.

@@ -9,6 +9,7 @@ import dev.tidewater.api.graph.Bridging;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.graph.PartitionKeys;
+import dev.tidewater.core.bridge.TableStamps;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.Annex;
@@ -85,11 +86,22 @@ public record Handover(
                 graph, sized.restoredBy(start.with(start.state(), shape).with(beginningOf(plain))));
     }
 
+    /// Whether none of the topics that bear a layout's number has been used. A restore that was cut short leaves them
+    /// empty but for the table log, and they serve again if their sizes are right.
+    public boolean hasFreeNumber(Layout layout) {
+        return layout.topics().stream()
+                .filter(topic ->
+                        topic.use() != Topic.Use.SINK && topic.use() != Topic.Use.TABLES && kafka.exists(topic.name()))
+                .filter(topic -> inputsOf(layout).stream()
+                        .noneMatch(input -> SavedStage.nameOf(layout, input).equals(topic.name())))
+                .allMatch(topic -> kafka.endOffsets(topic.name()).equals(Collections.nCopies(topic.partitions(), 0L)));
+    }
+
     /// The start of a job with that layout, once its state has been divided and its topics have been made.
-    public Restoration completed(Layout layout, Restoration.FirstState state) {
+    public Restoration completed(Layout layout, Restoration.FirstState state, @Nullable SavepointSchedule schedule) {
         return requireNonNull(layout.spec().restoration())
                 .with(state, succession.inheritanceOf(layout, kafka::endOffsets))
-                .with(beginningOf(layout));
+                .with(beginningOf(layout).with(schedule));
     }
 
     /// A sink's keys keep their partitions if the lanes are a multiple of those.
@@ -160,7 +172,8 @@ public record Handover(
                 layout.graph().tableTopics().stream()
                         .filter(this::isMovedTable)
                         .sorted()
-                        .toList());
+                        .toList(),
+                null);
     }
 
     private boolean isMovedTable(String topic) {
@@ -365,8 +378,7 @@ public record Handover(
                                     + " count twice: start with an empty topic. If the savepoint covers none of them, add --new-input %1$s.")
                             .formatted(topic));
         }
-        long firstMs =
-                Math.max(layout.spec().startMs(topic), layout.spec().beginning().reachedMs(topic, 0, 1)) + 1;
+        long firstMs = TableStamps.firstMs(layout.spec(), topic);
         if (hasOwnTimes(layout.graph(), topic)
                 && !allowed.earlyInput().containsKey(topic)
                 && kafka.hasRecordBefore(topic, firstMs)) {

@@ -94,7 +94,8 @@ final class Archivist implements Runnable {
                             topics,
                             cluster.layout(),
                             versions,
-                            loop.view(leader -> leader.needs().setBacksMs()))
+                            loop.view(leader -> leader.needs().setBacksMs()),
+                            loop.view(leader -> leader.savepoints().view()).schedule())
                     .put(writer, seal.job(), seal.landmarks());
         }
     }

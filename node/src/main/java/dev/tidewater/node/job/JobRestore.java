@@ -1,5 +1,7 @@
 package dev.tidewater.node.job;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bin.BinRunner;
@@ -8,11 +10,11 @@ import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
-import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.model.TopicNames;
 import dev.tidewater.core.savepoint.Handover;
 import dev.tidewater.core.savepoint.RestoreRefusedException;
 import dev.tidewater.core.savepoint.SavedJob;
+import dev.tidewater.core.savepoint.SavepointSchedule;
 import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.TopicIdentity;
 import dev.tidewater.kafka.TopicSetup;
@@ -35,6 +37,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
@@ -169,15 +173,12 @@ public final class JobRestore implements AutoCloseable {
         List<String> reloaded = former == null ? List.of() : former.tablesToReload(graph, request.droppedState());
         JobSpec sized =
                 JobCreation.spec(config, handover.bridgeStarts(JobCreation.bridgedStarts(graph, topics), reloaded));
-        int incarnation = replaced == null
-                ? 1
-                : TopicNames.freeIncarnation(
-                        graph.name(),
-                        replaced.spec().incarnation(),
-                        replaced.topics().keySet());
+        ReplacedJob old = replaced == null ? null : new ReplacedJob(replaced, topics, config.kafka());
+        Runnable demandStopped = () -> Optional.ofNullable(old).ifPresent(job -> job.demandStoppedAt(saved, former));
+        demandStopped.run();
         Set<String> dropped =
                 former == null ? request.droppedState() : former.droppedFor(graph, request.droppedState());
-        Restoration start = new Restoration(
+        IntFunction<Restoration> start = incarnation -> new Restoration(
                         request.url(),
                         savepoint.id(),
                         saved.timeMs(),
@@ -189,16 +190,20 @@ public final class JobRestore implements AutoCloseable {
                         former == null ? List.of() : former.timedAt(saved.timeMs(), dropped),
                         Restoration.Inheritance.NONE)
                 .withMixed(former == null ? List.of() : former.mixedAt(saved.timeMs(), dropped));
-        Layout layout = handover.layoutOf(graph, sized, start);
+        Layout layout = old == null
+                ? handover.layoutOf(graph, sized, start.apply(1))
+                : IntStream.iterate(
+                                old.lastIncarnation(requireNonNull(former)),
+                                last -> TopicNames.freeIncarnation(
+                                        graph.name(), last, old.job().topics().keySet()))
+                        .skip(1)
+                        .mapToObj(incarnation -> handover.layoutOf(graph, sized, start.apply(incarnation)))
+                        .filter(handover::hasFreeNumber)
+                        .findFirst()
+                        .orElseThrow();
         BinRunner.check(layout);
         BridgeChoices.demand(graph, topics);
-        Runnable check = () -> {
-            if (replaced != null) {
-                new ReplacedJob(replaced, topics, config.kafka()).demandStoppedAt(saved, former);
-            }
-            handover.check(layout, replaced != null);
-        };
-        check.run();
+        handover.check(layout, old != null);
         List<String> othersTopics = Stream.concat(
                         TopicClaims.checkFree(topics, layout, handover.takenBy(layout)).stream(),
                         handover.othersTopics(layout))
@@ -212,16 +217,18 @@ public final class JobRestore implements AutoCloseable {
             return null;
         }
         Fencing fencing = JobCreation.testFence(config, graph.name(), progress);
-        check.run(); // Dividing may have taken hours.
+        demandStopped.run(); // Dividing may have taken hours.
+        handover.check(layout, old != null);
         new TopicSetup(topics).grow(handover.takenBy(layout));
         Map<String, TopicIdentity> created = JobCreation.createTopics(config, layout, topics, progress);
         new SharedTables(topics, layout).restore(savepoint, progress);
+        SavepointSchedule schedule = scheduleAfter(old, progress);
         JobSpec spec = layout.spec()
                 .withOthersTopics(othersTopics)
                 .loading(fresh(JobCreation.loadedEnds(layout.graph(), topics), layout, handover))
                 .withHistoryEnds(
                         fresh(JobCreation.endsOf(layout.spec().startOffsets().keySet(), topics), layout, handover))
-                .restoredBy(handover.completed(layout, state.get()));
+                .restoredBy(handover.completed(layout, state.get(), schedule));
         JobRecord draft = new JobRecord(
                 JobRecord.VERSION,
                 UUID.randomUUID().toString(),
@@ -245,6 +252,20 @@ public final class JobRestore implements AutoCloseable {
         return replaced == null
                 ? draft.propose(topics)
                 : replaced.amend(topics, newest -> newest.id().equals(replaced.id()) ? draft : newest);
+    }
+
+    /// The former job's schedule goes on if that job has stopped.
+    private @Nullable SavepointSchedule scheduleAfter(@Nullable ReplacedJob old, Consumer<String> progress) {
+        SavepointSchedule schedule =
+                old == null ? savepoint.manifest().schedule() : old.schedule(requireNonNull(former));
+        boolean goesOn = savepoint.job().stopped();
+        if (schedule != null) {
+            progress.accept(
+                    goesOn
+                            ? "Scheduled savepoints go on, to " + schedule.url()
+                            : "This job has no schedule of savepoints, since the saved one may still follow its own. Give `tidewater savepoint schedule`.");
+        }
+        return goesOn ? schedule : null;
     }
 
     /// Leaves out the topics in which the job goes on from the former one's place.
@@ -298,15 +319,32 @@ public final class JobRestore implements AutoCloseable {
             return;
         }
         Layout old = former.layout();
-        List<String> own = old.topics().stream()
+        Map<String, TopicIdentity> known = new TreeMap<>(topicsOfOtherLayouts(former.job(), progress));
+        Map<String, TopicIdentity> recorded = former.job().topics();
+        known.keySet().removeAll(recorded.keySet());
+        old.topics().stream()
                 .filter(topic -> !TopicClaims.isUsers(old, topic))
-                .map(Topic::name)
-                .filter(topic -> !job.topics().containsKey(topic) && topics.exists(topic))
-                .toList();
+                .forEach(topic -> known.computeIfAbsent(topic.name(), recorded::get));
+        known.keySet().removeAll(job.topics().keySet());
+        List<String> own = StoredAmendments.leftOf(known, topics);
         try {
             new TopicSetup(topics).delete(own);
         } catch (KafkaException e) {
             progress.accept("Delete the former job's topics %s yourself: %s".formatted(own, e.getMessage()));
+        }
+    }
+
+    /// Those that its resizes have made or left.
+    private static Map<String, TopicIdentity> topicsOfOtherLayouts(JobRecord old, Consumer<String> progress) {
+        if (old.spec().resizing() == null && old.ofSuccessor().isEmpty()) {
+            return Map.of();
+        }
+        try (CheckpointStore store = CheckpointStore.attach(old.store())) {
+            return new StoredAmendments(store).topicsOfAllLayouts();
+        } catch (IOException e) {
+            progress.accept("Any topics that the former job's resizes have left stay, since its store cannot be read: "
+                    + e.getMessage());
+            return Map.of();
         }
     }
 

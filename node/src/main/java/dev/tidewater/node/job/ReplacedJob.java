@@ -1,6 +1,9 @@
 package dev.tidewater.node.job;
 
+import dev.tidewater.core.coordinator.cluster.ClusterState;
+import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.core.savepoint.SavedJob;
+import dev.tidewater.core.savepoint.SavepointSchedule;
 import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.KafkaLog;
@@ -36,12 +39,29 @@ record ReplacedJob(JobRecord job, Topics kafka, KafkaConfig connection) {
             }
             return;
         }
+        if (ledgerOf(former).savepoints().stoppedMs() != saved.timeMs()) {
+            throw new UserError(
+                    "This Kafka does not show that the job '%s' has stopped at the savepoint. If it has lost records, see that job's `tidewater status`, or restore on another Kafka."
+                            .formatted(job.name()));
+        }
+    }
+
+    /// The highest number that it has given out, also to a resize that never took over.
+    int lastIncarnation(SavedCode former) {
+        ResizeRun resize = ledgerOf(former).resize();
+        return Math.max(
+                Math.max(job.spec().incarnation(), JobResize.incarnationAfter(job)),
+                resize == null ? 0 : resize.incarnation());
+    }
+
+    @Nullable
+    SavepointSchedule schedule(SavedCode former) {
+        return ledgerOf(former).savepoints().schedule();
+    }
+
+    private ClusterState ledgerOf(SavedCode former) {
         try (KafkaLog log = KafkaLog.open(connection.withFencing(Fencing.MARKER), CleanStop.PATIENCE)) {
-            if (new StoredLedgers(log, former.layout()).cluster().savepoints().stoppedMs() != saved.timeMs()) {
-                throw new UserError(
-                        "This Kafka does not show that the job '%s' has stopped at the savepoint. If it has lost records, see that job's `tidewater status`, or restore on another Kafka."
-                                .formatted(job.name()));
-            }
+            return new StoredLedgers(log, former.layout()).cluster();
         }
     }
 }

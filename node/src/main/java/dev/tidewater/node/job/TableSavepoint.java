@@ -125,7 +125,8 @@ public record TableSavepoint(Config config, String table, List<String> arguments
                     base.manifest().jar(),
                     List.copyOf(names),
                     base.manifest().tables(),
-                    base.manifest().landmarks()));
+                    base.manifest().landmarks(),
+                    base.manifest().schedule()));
             return saved;
         }
     }

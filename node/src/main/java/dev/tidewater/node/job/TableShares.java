@@ -12,6 +12,7 @@ import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.savepoint.Item;
+import dev.tidewater.core.savepoint.LanePlace;
 import dev.tidewater.core.savepoint.SavedStage;
 import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.state.savepoint.Savepoint;
@@ -39,22 +40,38 @@ final class TableShares implements StateWriter {
     private record Taken(String operator, ByteBuffer key) {}
 
     private final Layout layout;
-    private final long timeMs;
+
     private final @Nullable Savepoint base;
     private final CheckpointStore target;
     private final List<Stage> stages;
     private final List<ShareWriter> shares;
+
+    /// When each stage will begin. The inputs of an offline savepoint have their own times, and no timer may precede
+    /// those.
+    private final List<Long> startsMs;
+
     private final Map<String, Node.Keyed> operators = new TreeMap<>();
     private final Set<Taken> taken = new HashSet<>();
 
     /// The `timeMs` is the new savepoint's.
     TableShares(Layout layout, long timeMs, @Nullable Savepoint base, CheckpointStore target) {
         this.layout = layout;
-        this.timeMs = timeMs;
+
         this.base = base;
         this.target = target;
         this.stages = layout.stages().stream()
                 .filter(stage -> stage.kind() != Stage.Kind.BRIDGE)
+                .toList();
+        this.startsMs = stages.stream()
+                .map(stage -> Math.max(
+                                timeMs,
+                                inBase(stage).stream()
+                                        .filter(saved -> saved.kind() == Stage.Kind.SOURCE)
+                                        .flatMap(saved -> saved.lanes().stream())
+                                        .mapToLong(LanePlace::timeMs)
+                                        .min()
+                                        .orElse(0))
+                        - 1)
                 .toList();
         this.shares = stages.stream()
                 .map(stage -> new ShareWriter(target, NAME + stage.index(), stage.index(), 0))
@@ -74,7 +91,7 @@ final class TableShares implements StateWriter {
         if (bytes.length() == 0) {
             throw new IllegalArgumentException("a key is empty");
         }
-        KeyState<K> state = new KeyState<>(node, key, timeMs - 1);
+        KeyState<K> state = new KeyState<>(node, key, startsMs.get(stages.indexOf(stageOf(node))));
         writer.accept(state.view());
         try {
             state.showTo(bytes, shares.get(stages.indexOf(stageOf(node))));
@@ -95,7 +112,9 @@ final class TableShares implements StateWriter {
             if (item.operator().equals(operator)) {
                 K key = Codecs.decode(codec, item.key().toArray());
                 if (which.test(key)) {
-                    found.computeIfAbsent(keyOf(item), _ -> new KeyState<>(node, key, timeMs - 1))
+                    found.computeIfAbsent(
+                                    keyOf(item),
+                                    _ -> new KeyState<>(node, key, startsMs.get(stages.indexOf(stageOf(node)))))
                             .add(item);
                 }
             }

@@ -93,7 +93,9 @@ final class LocalRestore implements AutoCloseable {
             if (!store.matches(Directory.STORE + "(-\\d+)?")) {
                 throw new UserError("The restored job needs a store of its own. Name it with --store.");
             }
-            return Directory.STORE + "-" + (job.spec().incarnation() + (restore.hasMade(job) ? 0 : 1));
+            return restore.hasMade(job)
+                    ? job.store().replaceFirst(".*/(" + Directory.STORE + "-\\d+)/?$", "$1")
+                    : Directory.STORE + "-" + (job.spec().incarnation() + 1);
         }
     }
 

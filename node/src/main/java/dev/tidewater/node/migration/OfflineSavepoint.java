@@ -90,7 +90,13 @@ public final class OfflineSavepoint {
             if (found.flaw() != null) {
                 throw afterLoss(found.flaw());
             }
-            new SavepointSeal(topics, layout, versions, logbook.setBacksMs()).put(writer, saved, found.landmarks());
+            new SavepointSeal(
+                            topics,
+                            layout,
+                            versions,
+                            logbook.setBacksMs(),
+                            stored.cluster().savepoints().schedule())
+                    .put(writer, saved, found.landmarks());
             return saved;
         } catch (IOException e) {
             throw new UncheckedIOException(e);

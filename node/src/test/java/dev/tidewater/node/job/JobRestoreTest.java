@@ -8,7 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidewater.api.table.Rows;
 import dev.tidewater.api.table.TableDraft;
 import dev.tidewater.broker.LocalBrokers;
+import dev.tidewater.core.coordinator.cluster.ClusterRecord;
+import dev.tidewater.core.coordinator.cluster.SavepointBook;
 import dev.tidewater.core.coordinator.view.StatusView.UpgradesView;
+import dev.tidewater.core.ledger.LedgerCodec;
+import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
@@ -17,12 +21,15 @@ import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Topic;
+import dev.tidewater.core.resize.ResizeRun;
+import dev.tidewater.core.resize.Sizes;
 import dev.tidewater.core.savepoint.Allowances;
 import dev.tidewater.core.savepoint.Item;
 import dev.tidewater.core.savepoint.LandmarkSurvey;
 import dev.tidewater.core.savepoint.LanePlace;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.core.savepoint.SavedStage;
+import dev.tidewater.core.savepoint.SavepointSchedule;
 import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.core.table.TableFold;
 import dev.tidewater.core.table.TableProgress;
@@ -55,6 +62,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.spi.ToolProvider;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -216,7 +224,7 @@ class JobRestoreTest {
                 .hasMessageContaining("is not final");
         assertThatThrownBy(() -> restore(save(config, old, "beyond", 0L, 9), next, Map.of()))
                 .hasMessageContaining("offset 9 of heir-in-0");
-        append("heir.ledger");
+        decide("heir.ledger");
         assertThatThrownBy(() -> restore(save(config, old, "stale", 0L, 1), next, Map.of()))
                 .hasMessageContaining("has run since");
 
@@ -386,6 +394,51 @@ class JobRestoreTest {
     }
 
     @Test
+    void aRestoreTakesANumberThatNobodyHasHadAndKeepsTheSchedule() throws IOException {
+        Config config = config("numbered", "List");
+        JobRecord old = JobCreation.ensure(config, _ -> {});
+        SavepointSchedule schedule = new SavepointSchedule("/backups", 60_000, 2, TIME_MS);
+        decide(
+                "numbered.ledger",
+                new ClusterRecord.SavepointsChanged(SavepointBook.EMPTY.scheduled(schedule)),
+                new ClusterRecord.ResizeChanged(ResizeRun.of(3, Sizes.of(old.spec()), ResizeRun.State.FAILED, 0)));
+        // One has been used, and a restore with other sizes has left the other.
+        new TopicSetup(kafka)
+                .create(
+                        List.of(
+                                new Topic("numbered.ledger.4", 4, Topic.Use.LEDGER),
+                                new Topic("numbered.ledger.5", 1, Topic.Use.LEDGER)),
+                        JobCreation.durability(config));
+        append("numbered.ledger.4");
+        Config next = config.with(Map.of("store", dir.resolve("numbered-next").toString()));
+
+        JobRecord heir = restore(save(config, old, "numbered-last", 3L, 0), next, Map.of());
+
+        assertThat(heir.spec().incarnation()).isEqualTo(6);
+        try (KafkaLog log = openLog()) {
+            assertThat(new StoredLedgers(log, heir.layout(JobCode.load(next), next))
+                            .cluster()
+                            .savepoints()
+                            .schedule())
+                    .isEqualTo(schedule);
+        }
+    }
+
+    private static void decide(String ledger, ClusterRecord.Decision... decisions) {
+        try (KafkaLog log = openLog()) {
+            Appender appender = log.appender(new Partition(ledger, 0));
+            LedgerCodec.append(appender, new ClusterRecord.Claim(1, "leader", 1));
+            Stream.of(decisions)
+                    .forEach(decision -> LedgerCodec.append(appender, new ClusterRecord.Decided(1, decision)));
+            log.await("the ledger", CleanStop.PATIENCE, () -> appender.acknowledged() == appender.appended());
+        }
+    }
+
+    private static KafkaLog openLog() {
+        return KafkaLog.open(new KafkaConfig(brokers.bootstrap()).withFencing(Fencing.MARKER));
+    }
+
+    @Test
     void offsetsThatKafkaHasGivenToOtherRecordsAreRefused() throws IOException {
         Config config = config("regrown", "List");
         JobRecord old = JobCreation.ensure(config, _ -> {});
@@ -493,10 +546,15 @@ class JobRestoreTest {
     private static void seal(Config config, JobRecord job, SavepointWriter writer, SavedJob saved) throws IOException {
         JobCode code = JobCode.load(config);
         Layout layout = new Layout(code.graph(job.params()), job.spec());
-        try (KafkaLog log = KafkaLog.open(new KafkaConfig(brokers.bootstrap()).withFencing(Fencing.MARKER))) {
+        try (KafkaLog log = openLog()) {
             LandmarkSurvey survey = new LandmarkSurvey(log, layout, saved, List.of());
             log.await("landmarks", CleanStop.PATIENCE, () -> survey.advance() != null);
-            new SavepointSeal(kafka, layout, new VersionStore(job, code, layout.graph(), job.store(), dir), List.of())
+            new SavepointSeal(
+                            kafka,
+                            layout,
+                            new VersionStore(job, code, layout.graph(), job.store(), dir),
+                            List.of(),
+                            null)
                     .put(writer, saved, requireNonNull(survey.advance()).landmarks());
         }
     }

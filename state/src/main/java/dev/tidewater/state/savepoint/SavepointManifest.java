@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.savepoint.SavedJob;
+import dev.tidewater.core.savepoint.SavepointSchedule;
 import dev.tidewater.state.format.Checksums;
 import dev.tidewater.state.store.CheckpointStore;
 import java.util.List;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /// @param jar the name among `code` of the jar that the job was created with, or null if it had none
 /// @param code the SHA-256 of each jar and recipe that the job's versions need, and of the shared tables
 /// @param tables null unless the job has shared tables
-/// @param landmarks what the input's partitions have to hold for the savepoint's offsets to be right
+/// @param landmarks what the partitions of the input, and of a stopped job's sinks, have to hold
+/// @param schedule the job's, if it had one
 public record SavepointManifest(
         int format,
         SavedJob job,
@@ -32,7 +34,9 @@ public record SavepointManifest(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Tables tables,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Sighting> landmarks) {
+        List<Sighting> landmarks,
+
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SavepointSchedule schedule) {
     public static final int FORMAT = 1;
 
     /// The same as in a job's store, so versions can be loaded from a savepoint as from there.
@@ -47,17 +51,21 @@ public record SavepointManifest(
 
     public SavepointManifest(
             int format, SavedJob job, @Nullable JsonNode record, @Nullable String jar, List<String> code) {
-        this(format, job, record, jar, code, null, List.of());
+        this(format, job, record, jar, code, null, List.of(), null);
     }
 
     public SavepointManifest with(Tables shared) {
         List<String> files =
                 Stream.concat(code.stream(), Stream.of(shared.file())).toList();
-        return new SavepointManifest(format, job, record, jar, files, shared, landmarks);
+        return new SavepointManifest(format, job, record, jar, files, shared, landmarks, schedule);
     }
 
     public SavepointManifest with(List<Sighting> seen) {
-        return new SavepointManifest(format, job, record, jar, code, tables, seen);
+        return new SavepointManifest(format, job, record, jar, code, tables, seen, schedule);
+    }
+
+    public SavepointManifest scheduled(@Nullable SavepointSchedule own) {
+        return new SavepointManifest(format, job, record, jar, code, tables, landmarks, own);
     }
 
     /// A line of JSON, and a line with its checksum.

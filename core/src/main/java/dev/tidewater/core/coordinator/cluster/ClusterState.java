@@ -65,7 +65,7 @@ public final class ClusterState {
     /// Turn it on where a worker may be offered more than it can do. See `journal/relief-and-autopilot.md`.
     private boolean autopilot;
 
-    private SavepointBook savepoints = SavepointBook.EMPTY;
+    private SavepointBook savepoints;
     private @Nullable ResizeRun resize;
     private long lastPlan;
     private long handoffs;
@@ -74,6 +74,7 @@ public final class ClusterState {
 
     ClusterState(JobSpec spec) {
         format = spec.format();
+        savepoints = SavepointBook.EMPTY.scheduled(spec.beginning().schedule());
         Resizing resized = spec.resizing();
         if (resized != null) {
             format = Math.max(format, Formats.FIFTH);

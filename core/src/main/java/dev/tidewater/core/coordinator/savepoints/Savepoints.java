@@ -50,6 +50,7 @@ public final class Savepoints {
     /// Long enough for every writer to read the order. It doubles with each attempt.
     private static final long NOTICE_MS = 2_000;
     private static final int MOST_ATTEMPTS = 5;
+    private static final long SEALING_MS = 60_000;
 
     /// A shorter wait for the bridges is no news.
     private static final long PATIENCE_MS = 15_000;
@@ -81,6 +82,9 @@ public final class Savepoints {
 
     /// When it first saw that the attempt in hand had exported every bin.
     private long exportedMs = Long.MAX_VALUE;
+
+    /// When it first failed to seal the run in hand.
+    private long unsealedMs = Long.MAX_VALUE;
 
     public Savepoints(
             ClusterLedger ledger,
@@ -453,12 +457,19 @@ public final class Savepoints {
             case Chore.Claim _
             when run.stops() && book.stoppedMs() == 0 && lanes.stop() == null -> backlogs = lanes.backlogs();
             case Chore.Claim _ -> locating = lanes.locateBridges();
-            case Chore.Seal _ -> {
-                SavepointRun next = run.in(failure == null ? State.WHOLE : State.SEALING, failure);
-                if (failure == null || run.reason() == null) {
-                    change(book.with(next));
-                }
-            }
+            case Chore.Seal _ when failure != null -> onUnsealed(run, failure);
+            case Chore.Seal _ -> change(book.with(run.in(State.WHOLE, null)));
+        }
+    }
+
+    /// A manifest that cannot be written is tried again for a while, since it would otherwise hold up all later
+    /// savepoints.
+    private void onUnsealed(SavepointRun run, String failure) {
+        unsealedMs = run.reason() == null ? clock.nowMs() : Math.min(unsealedMs, clock.nowMs());
+        if (clock.nowMs() - unsealedMs >= SEALING_MS) {
+            fail(run, failure);
+        } else if (run.reason() == null) {
+            change(book.with(run.in(State.SEALING, failure)));
         }
     }
 
