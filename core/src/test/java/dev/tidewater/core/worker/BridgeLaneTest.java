@@ -101,6 +101,18 @@ class BridgeLaneTest {
     }
 
     @Test
+    void timeGoesOnPastAnUpgradeThatHasOvertakenAnEarlierOne() {
+        upgrades = List.of(
+                new JobVersion(2, "same", time.wallMs + 9_000), new JobVersion(3, "arrival", time.wallMs + 5_000));
+        time.wallMs += 20_000;
+        start(Formats.NEWEST);
+        log.appender(new Partition("in", 0)).append(TEXT, TEXT);
+        run();
+
+        assertThat(origins().getLast().timing()).isEqualTo(Origin.Timing.ARRIVAL);
+    }
+
+    @Test
     void nothingIsDatedBeforeAnAppendHasShownTheBrokersClock() {
         log.knowsClock = false;
         start(Formats.NEWEST);
@@ -219,7 +231,8 @@ class BridgeLaneTest {
                 Site.UNKNOWN,
                 true,
                 layout,
-                _ -> Flow.graphOf(new Bridged("job", BridgeTime.arrival()), Map.of()),
+                version -> Flow.graphOf(
+                        new Bridged("job", version.id().equals("arrival") ? BridgeTime.arrival() : declared), Map.of()),
                 WorkerSettings.DEFAULT,
                 log,
                 state,

@@ -179,30 +179,39 @@ final class Bridge implements AutoCloseable {
     /// timestamps stay in force, and hold the ferry, until its time has reached the next version's. The ledger has
     /// to show that, so that no successor goes back to them.
     private @Nullable Bridging declared(Ferry running) {
-        int begun = 0;
-        int reached = 0;
-        for (JobVersion version : upgrades) {
-            if (version.fromMs() > context.presentMs()) {
-                var _ = context.versions().find(version); // So that it is there in time.
-            } else {
-                begun++;
-                reached += version.fromMs() <= ledger.bridged().timeMs() + 1 ? 1 : 0;
-            }
+        int begun = upgradesAt(context.presentMs());
+        for (JobVersion coming : upgrades.subList(begun, upgrades.size())) {
+            var _ = context.versions().find(coming); // So that it is there in time.
         }
         running.holdBefore(Long.MAX_VALUE);
         Bridging latest = declaredAfter(begun);
-        for (int count = reached; latest != null && count < begun; count++) {
+        for (int count = upgradesAt(ledger.bridged().timeMs() + 1); latest != null && count < begun; ) {
+            long untilMs = upgrades.stream()
+                    .skip(count)
+                    .mapToLong(JobVersion::fromMs)
+                    .min()
+                    .orElseThrow();
             Bridging earlier = declaredAfter(count);
-            Bridging next = declaredAfter(count + 1);
+            count = upgradesAt(untilMs);
+            Bridging next = declaredAfter(count);
             if (earlier == null || next == null) {
                 return null;
             }
             if (keepsOwnTime(earlier) && !earlier.time().equals(next.time())) {
-                running.holdBefore(upgrades.get(count).fromMs());
+                running.holdBefore(untilMs);
                 return new Bridging(earlier.declaredTime(), latest.foreignCopies(), earlier.table(), earlier.start());
             }
         }
         return latest;
+    }
+
+    /// How many upgrades lead to the version that is in force at a time. A later one may have an earlier time.
+    private int upgradesAt(long timeMs) {
+        int count = upgrades.size();
+        while (count > 0 && upgrades.get(count - 1).fromMs() > timeMs) {
+            count--;
+        }
+        return count;
     }
 
     /// A job from before bridges declared their time may be waiting for its first declaration.
