@@ -1,8 +1,8 @@
 package dev.tidewater.cli;
 
-import dev.tidewater.core.coordinator.view.OutputCount;
 import dev.tidewater.core.logbook.Loss;
 import dev.tidewater.core.logbook.Outcome;
+import dev.tidewater.core.logbook.OutputCount;
 import dev.tidewater.node.Operator;
 import dev.tidewater.node.config.UserError;
 import java.util.ArrayList;
@@ -118,7 +118,9 @@ final class AcceptLossCommand extends ClusterAction {
                 each.stage(),
                 each.bin(),
                 each.count(),
-                Times.text(each.reachedMs() == 0 ? null : each.reachedMs())));
+                each.reachedMs() == OutputCount.FOR_GOOD
+                        ? "its end"
+                        : Times.text(each.reachedMs() == 0 ? null : each.reachedMs())));
         say(table.toString());
     }
 
@@ -167,6 +169,10 @@ final class AcceptLossCommand extends ClusterAction {
                         : outcome.pointMs() == Outcome.JOBS_START
                                 ? "The job went back to its start, or to its last resize if it has had one."
                                 : "The job went back to the restore point of " + Times.text(outcome.pointMs()) + ".");
+        if (outcome.formerSizes() != null) {
+            parts.add("That is before a resize, so the job has " + outcome.formerSizes()
+                    + " again. All output since the takeover is abandoned, and its input is answered anew.");
+        }
         if (!outcome.abandoned().isEmpty()) {
             parts.add(
                     "This output may rest on lost input or wrong times. The replay replaces what differs, and `accept-loss --counts` tells exactly which records stand:");

@@ -36,6 +36,7 @@ class AcceptLossCommandTest {
                 List.of(),
                 List.of(new Partition("between", 2)),
                 List.of(new Outcome.Unreplaced("sums", 1_000, 2_000)),
+                null,
                 null);
 
         assertThat(AcceptLossCommand.account(outcome))
@@ -60,7 +61,7 @@ class AcceptLossCommandTest {
 
     private static Loss accepted(long atMs, Partition sink, Offsets abandoned, List<Partition> gaps) {
         Outcome outcome = new Outcome(
-                1L, List.of(new Outcome.Sent(sink, abandoned)), gaps, List.of(), List.of(), List.of(), null);
+                1L, List.of(new Outcome.Sent(sink, abandoned)), gaps, List.of(), List.of(), List.of(), null, null);
         return new Loss("in", 0, 1, atMs, atMs, "lost", outcome);
     }
 }

@@ -75,7 +75,7 @@ class ArchitectureTest {
             resizing   | view runtime cluster membership frontier load lanes losses savepoints context
             context    | runtime cluster retention membership frontier lanes
             demotion   | runtime cluster membership load lanes context
-            losses     | runtime cluster retention membership lanes context view.OutputCount frontier.ExchangeBoard frontier.AggregatorLosses
+            losses     | runtime cluster retention membership lanes context frontier.ExchangeBoard frontier.AggregatorLosses
             """)
     void aPartOfTheCoordinatorUsesOnly(String part, String others) {
         checkPart("core.coordinator", part, others);

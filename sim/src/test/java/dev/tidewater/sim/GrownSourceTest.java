@@ -34,6 +34,19 @@ class GrownSourceTest {
     }
 
     @Test
+    void partitionsThatAreAddedAtATakeoverUndoIt() throws IOException {
+        try (ResizeLossScene scene = new ResizeLossScene(1, 1_000)) {
+            scene.resize(2);
+            scene.addPartitions();
+            scene.passMs(3_000);
+            assertThat(scene.accept(Recovery.GO_BACK)).isEmpty();
+
+            scene.replace();
+            scene.demandRight();
+        }
+    }
+
+    @Test
     void nothingTakesTheJobPastItsStop() throws IOException {
         try (ResizeLossScene scene = new ResizeLossScene(4, 1_000)) {
             scene.passMs(12_000);

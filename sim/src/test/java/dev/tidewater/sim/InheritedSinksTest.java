@@ -10,9 +10,10 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Params;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.losses.Recovery;
-import dev.tidewater.core.coordinator.view.OutputCount;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.logbook.OutputCount;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
@@ -37,6 +38,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +76,32 @@ class InheritedSinksTest {
     void aCompactedKeyGetsItsValueBackAtOffsetsThatTheFormerOutputHad(Change change) throws IOException {
         SimPartition latest = loseAnInputAfterFormerOutput(change, "latest");
 
+        assertThat(lastValuesIn(latest)).isEqualTo(Map.of("a", "former", "b", "own"));
+    }
+
+    @Test
+    void compactedKeysGetTheirValuesBackWhenAResizeIsUndone() {
+        List<String> keys = List.of("a", "b", "c", "d", "e", "f");
+        scene.pass(15);
+        keys.forEach(key -> scene.send(key, "former"));
+        scene.pass(15);
+        long end = scene.source.end();
+        resize();
+        keys.forEach(key -> scene.send(key, "lost"));
+        send("new", "lost");
+        scene.world.brokers().goBack(scene.source, end);
+        scene.pass(12);
+        await(leader().acceptLosses(Recovery.GO_BACK)::isDone);
+        scene.pass(12);
+        scene.acceptLosses();
+
+        assertThat(lastValuesIn(partitionOf("latest")))
+                .hasSize(keys.size() + 1)
+                .allSatisfy((key, value) -> assertThat(value).isEqualTo(key.equals("new") ? "deleted" : "former"));
+    }
+
+    private static Map<String, String> lastValuesIn(SimPartition latest) {
+
         Map<String, String> values = new HashMap<>();
         for (Stored record : latest.records()) {
             byte[] value = record.payload().value();
@@ -81,7 +109,7 @@ class InheritedSinksTest {
                     new String(requireNonNull(record.payload().key()), UTF_8),
                     value == null ? "deleted" : new String(value, UTF_8));
         }
-        assertThat(values).isEqualTo(Map.of("a", "former", "b", "own"));
+        return values;
     }
 
     @ParameterizedTest
@@ -143,7 +171,10 @@ class InheritedSinksTest {
             send("b", "gone");
         }
         switch (change) {
-            case RESIZE -> resize();
+            case RESIZE -> {
+                resize();
+                dropFormerLayout();
+            }
             case RESTORE -> restore(stopAtSavepoint(() -> {}), 1);
         }
         scene.pass(15);
@@ -166,6 +197,18 @@ class InheritedSinksTest {
         await(accepted::isDone);
         var _ = accepted.join();
         scene.pass(20);
+    }
+
+    /// Otherwise a loss of its output would undo the resize.
+    private void dropFormerLayout() {
+        scene.close();
+        scene.world
+                .logbook()
+                .putBack(scene.world.logbook().entries().stream()
+                        .filter(Logbook.Stopped.class::isInstance)
+                        .toList());
+        job.coordinators().forEach(Node::kill);
+        job.coordinators().forEach(Node::start);
     }
 
     private void resize() {

@@ -11,11 +11,11 @@ import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.losses.Recovery;
-import dev.tidewater.core.coordinator.view.OutputCount;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Outcome;
+import dev.tidewater.core.logbook.OutputCount;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
@@ -52,7 +52,6 @@ import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /// A [Counting] job that is resized and loses records, while its producers go on. A key's state is the list of its
 /// inputs, so what is right follows from the producers' records that are left.
@@ -90,7 +89,10 @@ final class ResizeLossScene implements AutoCloseable {
 
     private boolean isQuiet;
     private Cluster former;
-    private @Nullable Resizer resizer;
+    private final List<Resizer> resizers = new ArrayList<>();
+
+    /// The job's first layout since it was created or replaced.
+    private Cluster root;
 
     ResizeLossScene(long seed, int checkpointMs) {
         dice = new Dice(seed).split();
@@ -105,6 +107,7 @@ final class ResizeLossScene implements AutoCloseable {
                 .withStandbys(dice.below(2));
         first = World.of(layout, setup, scheduler, dice.split());
         former = new Cluster(first);
+        root = former;
         clusters.add(former);
         workload.feed(first, 1_000 * SECOND);
         passMs(4_000);
@@ -112,7 +115,11 @@ final class ResizeLossScene implements AutoCloseable {
 
     /// The layout that the job's record names.
     Cluster job() {
-        return resizer == null ? former : resizer.result().orElse(former);
+        Cluster job = root;
+        for (Resizer resizer : resizers) {
+            job = resizer.former().equals(job) ? resizer.result().orElse(job) : job;
+        }
+        return job;
     }
 
     boolean hasTakenOver() {
@@ -133,7 +140,9 @@ final class ResizeLossScene implements AutoCloseable {
         int lanes = spec.lanes() * factor;
         Sizes sizes =
                 new Sizes(lanes, lanes * (spec.bins() == 2 * lanes ? 3 : 2), dice.between(spec.exchangeLanes(), 2), 4);
-        resizer = new Resizer(former, clusters::add);
+        if (resizers.stream().noneMatch(resizer -> resizer.former().equals(former) && !resizer.isSpent())) {
+            resizers.add(new Resizer(former, clusters::add));
+        }
         await(() -> ask(leader -> leader.resizes().begin(sizes)).isEmpty());
     }
 
@@ -205,7 +214,7 @@ final class ResizeLossScene implements AutoCloseable {
                 Restoration.Inheritance.NONE);
         JobSpec spec = new JobSpec(lanes, 2 * lanes, 1, 3, "another", Map.of("outside", bridged)).restoredBy(start);
         former = new Cluster(first.restored(new Layout(first.layout().graph(), spec), savepoint, succession));
-        resizer = null;
+        root = former;
         clusters.add(former);
     }
 
@@ -214,6 +223,15 @@ final class ResizeLossScene implements AutoCloseable {
         Map<Partition, Long> ends = new HashMap<>();
         first.brokers().partitions().forEach(partition -> ends.put(partition.name(), partition.end()));
         return ends;
+    }
+
+    /// What appends each of the bridge's later copies once more, as a writer does that wakes up.
+    List<Runnable> copiesSince(Map<Partition, Long> backup) {
+        return first.brokers().partitions().stream()
+                .filter(lane -> lane.toString().matches(Part.COPIES.names))
+                .flatMap(lane -> lane.recordsFrom(requireNonNull(backup.get(lane.name()))).stream()
+                        .<Runnable>map(copy -> () -> lane.produce(copy.payload())))
+                .toList();
     }
 
     void stopProducers() {
@@ -269,6 +287,11 @@ final class ResizeLossScene implements AutoCloseable {
         });
     }
 
+    /// That drops all earlier restore points.
+    boolean hasKeptState() {
+        return outcomes.stream().anyMatch(each -> each.pointMs() == null);
+    }
+
     /// Those of all acceptances in one. It has a point only if none of them has kept state.
     Outcome outcome() {
         List<Outcome> all = outcomes;
@@ -281,7 +304,8 @@ final class ResizeLossScene implements AutoCloseable {
                 joined(all, Outcome::expired),
                 joined(all, Outcome::givenUp),
                 joined(all, Outcome::unreplaced),
-                null);
+                null,
+                all.getLast().formerSizes());
     }
 
     private static <T> List<T> joined(List<Outcome> outcomes, Function<Outcome, List<T>> part) {
@@ -292,7 +316,8 @@ final class ResizeLossScene implements AutoCloseable {
         for (int tries = 0; tries < 50; tries++) {
             CompletableFuture<Object> answer = new CompletableFuture<>();
             await(() -> job().leader() != null);
-            job().leaders().getFirst().run(leader -> {
+            Cluster asked = job();
+            asked.leaders().getFirst().run(leader -> {
                 try {
                     var _ = command.apply(leader)
                             .whenComplete((_, failure) -> answer.complete(failure == null ? "" : failure));
@@ -300,7 +325,8 @@ final class ResizeLossScene implements AutoCloseable {
                     answer.complete(e);
                 }
             });
-            await(answer::isDone);
+            await(() -> answer.isDone() || !job().equals(asked));
+            answer.complete(new RefusedException(RefusedException.Kind.NOT_LEADER, "the job has another layout"));
             Object result = answer.join() instanceof CompletionException e ? e.getCause() : answer.join();
             if (!(result instanceof RefusedException refusal)) {
                 assertThat(result).isEqualTo("");
@@ -314,7 +340,7 @@ final class ResizeLossScene implements AutoCloseable {
         throw new AssertionError("no leader takes the command: " + problems());
     }
 
-    /// Ends the input, and judges the state and the output that the outcome does not give up.
+    /// Ends the input, and judges the state and the output. Only an operator who keeps the state gives anything up.
     void demandRight() {
         passMs(10_000);
         workload.end();
@@ -409,7 +435,9 @@ final class ResizeLossScene implements AutoCloseable {
         assertThat(answered.stream().map(Counting.Input::number))
                 .as("the answers in %s", sink)
                 .doesNotHaveDuplicates();
-        if (outcome().gaps().stream().noneMatch(partition -> partition.topic().equals(sink))) {
+        if (!hasKeptState()
+                || outcome().gaps().stream()
+                        .noneMatch(partition -> partition.topic().equals(sink))) {
             answered.addAll(unreplaced);
             assertThat(numbersOf(due, Set.copyOf(answered)))
                     .as("unanswered in %s", sink)

@@ -4,16 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.sim.ResizeLossScene.Part;
+import dev.tidewater.sim.cluster.Cluster;
+import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.world.Dice;
-import dev.tidewater.testing.KnownBug;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -21,6 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Kafka loses records around a resize's takeover. `-Dresize.losses=N` draws more accidents, from the seed
 /// `-Dresize.first=N` on.
@@ -79,7 +82,7 @@ class ResizeLossTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"ANNEX", "EXCHANGE", "SINK", "LEDGER"})
+    @EnumSource(names = {"ANNEX", "EXCHANGE", "LEDGER"})
     void whatTheNewLayoutHasDerivedIsMadeAgainBeforeItsFirstPoint(Part part) {
         try (ResizeLossScene scene = struck(new Accident(2, part, Moment.PAUSED, Moment.TAKEN_OVER))) {
             assertThat(scene.accept(Recovery.GO_BACK)).isEmpty();
@@ -143,12 +146,93 @@ class ResizeLossTest {
         }
     }
 
-    @Test
-    @KnownBug(id = "splice-4", failsWith = "no restore point from before the loss")
-    void aJobGoesBackPastItsTakeover() {
-        try (ResizeLossScene scene = struck(new Accident(1, Part.SOURCE, Moment.BEFORE, Moment.TAKEN_OVER))) {
+    @ParameterizedTest
+    @CsvSource({
+        "1, SOURCE, BEFORE, TAKEN_OVER",
+        "3, ALL, BEFORE, SEALED",
+        "2, COPIES, FOLLOWING, SEALED",
+        "2, SINK, PAUSED, TAKEN_OVER"
+    })
+    void aJobGoesBackPastItsTakeover(int factor, Part part, Moment backup, Moment loss) {
+        try (ResizeLossScene scene = struck(new Accident(factor, part, backup, loss))) {
             assertThat(scene.accept(Recovery.GO_BACK)).isEmpty();
 
+            assertThat(scene.hasTakenOver()).isFalse();
+            assertThat(scene.outcome().formerSizes()).isNotNull();
+            scene.demandRight();
+        }
+    }
+
+    @Test
+    void aJobGoesBackPastTwoTakeoversAndIsResizedAgain() {
+        try (ResizeLossScene scene = new ResizeLossScene(1, SELDOM_MS)) {
+            Map<Partition, Long> backup = scene.backUp();
+            scene.resize(2);
+            assertThat(new Accident(1, Part.ALL, Moment.BEFORE, Moment.SEALED).strike(scene, backup))
+                    .isTrue();
+            assertThat(scene.accept(Recovery.GO_BACK)).isEmpty();
+            scene.resize(2);
+
+            assertThat(scene.job().recorded().spec().incarnation()).isEqualTo(4);
+            scene.demandRight();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(classes = {Logbook.Begun.class, Logbook.Leaving.class, Logbook.Undone.class})
+    void goingBackOutlastsItsLeader(Class<?> step) {
+        try (ResizeLossScene scene = new ResizeLossScene(2, 1_000)) {
+            Cluster former = scene.job();
+            assertThat(new Accident(1, Part.SOURCE, Moment.BEFORE, Moment.TAKEN_OVER).strike(scene, scene.backUp()))
+                    .isTrue();
+            Cluster successor = scene.job();
+            List<Logbook.Entry> written = new ArrayList<>();
+            for (Cluster layout : List.of(former, successor)) {
+                layout.world().logbook().observe(entry -> {
+                    if (step.isInstance(entry) && written.add(entry) && written.size() == 1) {
+                        successor.coordinators().forEach(Node::kill);
+                    }
+                });
+            }
+            successor.leaders().getFirst().run(leader -> {
+                var _ = leader.acceptLosses(Recovery.GO_BACK);
+            });
+            scene.await(() -> !written.isEmpty());
+            successor.coordinators().forEach(Node::start);
+
+            assertThat(scene.accept(Recovery.GO_BACK)).isEmpty();
+            scene.demandRight();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"ALL, false", "SOURCE, true", "BRIDGED, true"})
+    void aJobThatHasAcceptedALossIsResized(Part part, boolean keepsState) {
+        try (ResizeLossScene scene = new ResizeLossScene(1, 1_000)) {
+            Map<Partition, Long> backup = scene.backUp();
+            scene.passMs(20_000);
+            assertThat(scene.lose(part, backup)).isTrue();
+            assertThat(scene.accept(keepsState ? scene.keepState() : Recovery.GO_BACK))
+                    .isEmpty();
+
+            scene.resize(2);
+            scene.demandRight();
+        }
+    }
+
+    @Test
+    void copiesFromBeforeALossThatArriveAfterAResizeHaveNoEffect() {
+        try (ResizeLossScene scene = new ResizeLossScene(3, 1_000)) {
+            Map<Partition, Long> backup = scene.backUp();
+            scene.passMs(3_000);
+            scene.stopProducers();
+            List<Runnable> lateCopies = scene.copiesSince(backup);
+            assertThat(scene.lose(Part.ALL, backup)).isTrue();
+            assertThat(scene.accept(Recovery.GO_BACK)).isEmpty();
+            scene.resize(1);
+
+            assertThat(lateCopies).isNotEmpty();
+            lateCopies.forEach(Runnable::run);
             scene.demandRight();
         }
     }
@@ -199,10 +283,14 @@ class ResizeLossTest {
     }
 
     private static void goOn(ResizeLossScene scene, boolean keepsState) {
-        Optional<String> refusal = keepsState ? Optional.empty() : scene.accept(Recovery.GO_BACK);
-        refusal.ifPresent(why -> assertThat(why).endsWith("add --keep-state to go on with the state as it is"));
-        if (keepsState || refusal.isPresent()) {
+        if (keepsState) {
             scene.keepAtAnyCost();
+            return;
         }
+        scene.accept(Recovery.GO_BACK).ifPresent(why -> {
+            assertThat(scene.hasKeptState()).as(why).isTrue();
+            assertThat(why).endsWith("add --keep-state to go on with the state as it is");
+            scene.keepAtAnyCost();
+        });
     }
 }

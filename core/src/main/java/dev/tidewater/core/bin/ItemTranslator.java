@@ -35,6 +35,7 @@ public final class ItemTranslator implements Exporter.Translator {
     private final Stage stage;
     private final boolean isBridged;
     private final boolean keepsForwards;
+    private final boolean resizes;
     private final long cutMs;
     private final Agenda.Taker leftOut;
     /// By the states' numbers.
@@ -58,6 +59,7 @@ public final class ItemTranslator implements Exporter.Translator {
     ItemTranslator(Layout layout, int stage, long cutMs, boolean resizes, Agenda.Taker leftOut) {
         this.leftOut = leftOut;
         this.cutMs = cutMs;
+        this.resizes = resizes;
         this.stage = layout.stage(stage);
         this.keepsForwards = resizes && layout.goesByStamps(this.stage);
         this.isBridged = layout.hasSourceTime(this.stage);
@@ -111,7 +113,7 @@ public final class ItemTranslator implements Exporter.Translator {
         Map<Integer, Long> copied = new TreeMap<>();
         stored.forwarded().forEach((from, offset) -> {
             if (from.stage() != stage.index() || keepsForwards) {
-                copied.put(from.index(), Rewinds.plainOffset(offset));
+                copied.put(from.index(), savedOffset(offset));
             }
         });
         return new BinCounts(
@@ -134,12 +136,17 @@ public final class ItemTranslator implements Exporter.Translator {
                     entries.key,
                     timeMs,
                     original.lane().index(),
-                    Rewinds.plainOffset(original.offset()),
+                    savedOffset(original.offset()),
                     entries.value,
                     entries.envelope()));
         } else {
             leftOut.take(timeMs, entry);
         }
+    }
+
+    /// A resized job goes on raising the origins of its copies, and a restored one does not.
+    private long savedOffset(long originOffset) {
+        return resizes ? originOffset : Rewinds.plainOffset(originOffset);
     }
 
     /// Lets code that cannot throw [IOException] feed a sink.

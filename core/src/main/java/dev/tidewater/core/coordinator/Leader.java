@@ -550,7 +550,7 @@ public final class Leader {
     }
 
     private boolean recordStop(long timeMs) {
-        return losses.recordStop(new Logbook.Stopped(timeMs, null));
+        return losses.recordStop(new Logbook.Stopped(timeMs, null, null));
     }
 
     Savepoints savepoints() {

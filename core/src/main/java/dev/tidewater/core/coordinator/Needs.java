@@ -3,6 +3,7 @@ package dev.tidewater.core.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.coordinator.context.CoordinatorContext;
+import dev.tidewater.core.coordinator.retention.FormerNeeds;
 import dev.tidewater.core.coordinator.retention.NeededInput;
 import dev.tidewater.core.coordinator.retention.Proof;
 import dev.tidewater.core.coordinator.retention.RecoveryNeeds;
@@ -55,6 +56,10 @@ public final class Needs {
         }
         long inputFrom =
                 Math.min(firstNeeded(lane), Math.min(leastOfPoints(lane, Checkpoint::firstRead), lentFrom(lane)));
+        Stage stage = context.layout().stage(lane.stage());
+        if (stage.kind() == Stage.Kind.SOURCE) {
+            inputFrom = Math.min(inputFrom, neededByFormers(stage.partition(lane.index())));
+        }
         Saving saving = reader.ledger().saving();
         if (saving != null && saving.order().stops()) {
             // A successor reads from there, though a lane that waits has checkpoints further on.
@@ -90,6 +95,17 @@ public final class Needs {
                 .filter(offset -> offset < 0)
                 .map(Splice::inPartition)
                 .reduce(Long.MAX_VALUE, Math::min);
+    }
+
+    private long neededByFormers(Partition partition) {
+        FormerNeeds formers = context.points().formerNeeds();
+        return formers == null ? 0 : formers.firstIn(partition);
+    }
+
+    /// Whether the job may still go back to a former layout.
+    public boolean keepsLayout(int incarnation) {
+        FormerNeeds formers = context.points().formerNeeds();
+        return formers == null || formers.layouts().contains(incarnation);
     }
 
     private long firstNeeded(LaneId lane) {
@@ -147,6 +163,7 @@ public final class Needs {
             IntStream.range(0, sinks.size())
                     .forEach(sink -> first.merge(sinks.get(sink), comparedFrom(lane, sink), Math::min));
         }
+        first.replaceAll((sink, offset) -> Math.min(offset, neededByFormers(sink)));
         return first;
     }
 
@@ -194,11 +211,11 @@ public final class Needs {
 
     /// The earliest time whose shared tables a replay may read. It is 0 unless that is known for every lane.
     public long tablesFromMs() {
+        FormerNeeds formers = context.points().formerNeeds();
         return context.readers().keySet().stream()
                 .filter(lane -> context.layout().stage(lane.stage()).kind() != Stage.Kind.BRIDGE)
                 .mapToLong(lane -> isKnown(lane) ? replayedFromMs(lane) : 0)
-                .min()
-                .orElse(0);
+                .reduce(formers == null ? 0 : formers.fromMs(), Math::min);
     }
 
     private long replayedFromMs(LaneId lane) {

@@ -24,6 +24,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Writer;
+import dev.tidewater.core.resize.Predecessor;
 import dev.tidewater.core.resize.Resizing;
 import dev.tidewater.core.resize.Splice;
 import dev.tidewater.core.resize.Takeover;
@@ -121,6 +122,7 @@ public final class LaneLedger {
 
     private final CutOrigins origins;
     private final Cut firstCut;
+    private final Rewinds firstRewinds;
 
     /// Where the output of head tenures ends that have ceased to send, and have yet to end.
     private final Map<Integer, Cut> ceased = new TreeMap<>();
@@ -146,7 +148,7 @@ public final class LaneLedger {
     private @Nullable Takeover takeover;
     private int format;
     private Progress bridged = Progress.NONE;
-    private Rewinds rewinds = Rewinds.NONE;
+    private Rewinds rewinds;
     private long term;
     private int wiring;
     private int generation;
@@ -160,8 +162,11 @@ public final class LaneLedger {
         this.lane = lane;
         splice = new Splice(layout, lane);
         resizing = layout.resizingOf(stage);
-        format = stage.isAdded() || resizing != null ? Math.max(spec.format(), Formats.FIFTH) : spec.format();
+        format = Math.max(spec.format(), resizing != null ? resizing.format() : stage.isAdded() ? Formats.FIFTH : 0);
         fenceOffsets = stage.sinks(lane.index()).stream().map(spec::startOffset).toList();
+        Predecessor predecessor = resizing == null ? null : resizing.predecessor();
+        firstRewinds = predecessor == null ? Rewinds.NONE : predecessor.rewindsOf(stage, lane.index(), fenceOffsets);
+        rewinds = firstRewinds;
         Checkpoint first = new Checkpoint(
                 CheckpointId.firstOf(spec, stage),
                 spec.startOffset(stage.partition(lane.index())),
@@ -187,7 +192,7 @@ public final class LaneLedger {
         List<Footing.Start> starts = List.of(new Footing.Start(all(), origin, origin));
         Takeover agreed = takeover();
         Progress copied = agreed == null ? Progress.NONE : agreed.progressOf(lane);
-        return new Footing(0, starts, List.of(), Rewinds.NONE, copied, new Rejections().store());
+        return new Footing(0, starts, List.of(), firstRewinds, copied, new Rejections().store());
     }
 
     /// Takes in the next record.
@@ -598,7 +603,9 @@ public final class LaneLedger {
         format = Math.max(format, resumed.format());
         boolean waives = format >= Formats.FOURTH && !resumed.losses().stream().allMatch(Sighting::hasGoneBack);
         waivedBefore = waives ? fenceOffsets : null;
-        if (rewinds.stop() != null) {
+        // An acceptance ends any resize, also one that the cluster's ledger has lost.
+        if (rewinds.stop() != null
+                || (format >= Formats.SIXTH && saving != null && saving.order().pauses())) {
             saving = null;
             order(null);
         } else if (saving != null) {
@@ -709,6 +716,20 @@ public final class LaneLedger {
     /// takeover or trimming rests on them. Each term forgets them, which has the owners tell the new leader.
     public Marks counts() {
         return looseCounts == null ? marks : looseCounts;
+    }
+
+    /// Whether the lane is to stop, and a bin's [#counts] may lack some of its output. They have to be final then,
+    /// since they go on telling which of it a rollback has abandoned.
+    public boolean lacksFinalCount(int bin) {
+        if (saving == null || !saving.order().stops() || rewinds.lastRollback() == null) {
+            return false;
+        }
+        Mark.Place place = counts().place(bin);
+        return place == null || place.reachedMs() < saving.order().timeMs();
+    }
+
+    public boolean lacksFinalCounts() {
+        return all().stream().anyMatch(this::lacksFinalCount);
     }
 
     private void forgetLooseCounts() {

@@ -47,6 +47,11 @@ public record OutputStart(int incarnation, long offset, long timeMs) {
                 offset < inherited ? layout.spec().startMs() + 1 : 0);
     }
 
+    /// Whether a record is from a later layout, which can only be one that has been undone.
+    public boolean undoes(OutputPosition at) {
+        return at.incarnation() > incarnation;
+    }
+
     public boolean includes(long recordOffset, OutputPosition at) {
         return at.incarnation() == incarnation
                 && (incarnation != 0 || (recordOffset >= offset && at.timeMs() >= timeMs));

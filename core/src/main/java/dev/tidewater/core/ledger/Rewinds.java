@@ -55,6 +55,12 @@ public record Rewinds(
 
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) long passedTo) {
         static final int NO_PARTITION = -1;
+        private static final int BEFORE_RESIZE = -1;
+
+        /// The same for a later layout, in which it only raises offsets.
+        public Rewind handedOn() {
+            return new Rewind(partition, offset, BEFORE_RESIZE, Long.MAX_VALUE, null, null, 0);
+        }
 
         private boolean outdates(int bin, int sentBy, long timeMs) {
             return sink == null && sentBy <= generation && timeMs >= survivedMs && (bins == null || bins.contains(bin));
@@ -172,10 +178,11 @@ public record Rewinds(
         return null;
     }
 
-    /// The first of a partition's offsets that a loss with kept state has left to new records, or [Long#MAX_VALUE].
+    /// The first of a partition's offsets that this layout has left to new records by keeping its state, or
+    /// [Long#MAX_VALUE].
     public long reusedFrom(int partition) {
         return all.stream()
-                .filter(rewind -> rewind.partition() == partition)
+                .filter(rewind -> rewind.partition() == partition && rewind.generation() != Rewind.BEFORE_RESIZE)
                 .mapToLong(Rewind::offset)
                 .reduce(Long.MAX_VALUE, Math::min);
     }

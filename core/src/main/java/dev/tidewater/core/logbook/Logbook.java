@@ -6,9 +6,11 @@ import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
+import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.resize.ResizeRun;
+import dev.tidewater.core.resize.Sizes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -105,19 +107,76 @@ public final class Logbook {
         }
     }
 
-    /// The job has stopped at a final savepoint, and may have a successor. No loss in Kafka undoes that.
+    /// The job has stopped at a final savepoint, and may have a successor. No loss in Kafka undoes that,
+    /// though an operator who accepts one may have a resize [Undone].
     ///
     /// @param resize null unless it has stopped for the takeover of this one
+    /// @param estate null likewise, and before format 6
     public record Stopped(
             long timeMs,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            ResizeRun resize) implements Entry {
+            ResizeRun resize,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Estate estate)
+            implements Entry {
         public static final String NAME = "stopped";
 
         @Override
         public String name() {
             return NAME;
+        }
+    }
+
+    /// What later layouts have to know of one that a resize has ended.
+    ///
+    /// @param counts its final ones, if it has any, and those that it had of other layouts
+    public record Estate(JobSpec spec, List<OutputCount> counts) {}
+
+    /// A resize has been given this incarnation, which no other may get. It needs format 6.
+    public record Numbered(int incarnation) implements Entry {
+        @Override
+        public String name() {
+            return "numbered-" + incarnation;
+        }
+    }
+
+    /// The job has gone back to this layout, whose leader has to finish the acceptance. That cancels [Stopped], and
+    /// counts
+    /// as [Begun]. It needs format 6.
+    ///
+    /// @param number the acceptance's
+    /// @param to this layout's incarnation
+    /// @param through the highest incarnation so far. All output of those after `to` is abandoned.
+    /// @param sizes those of the layout that the job has left, from which the rest comes too
+    /// @param point the newest that still holds
+    /// @param counts 0 for each bin of the abandoned layouts
+    public record Undone(
+            int number,
+            int to,
+            int through,
+            Sizes sizes,
+            PointId point,
+            List<Found> losses,
+            List<Accepted> accepted,
+            List<JobVersion> upgrades,
+            List<OutputCount> counts)
+            implements Entry {
+        public static final String PREFIX = "undone-";
+
+        @Override
+        public String name() {
+            return PREFIX + number;
+        }
+    }
+
+    /// A leader is about to write this to a former layout's logbook, so any later one has to as well. It needs format
+    /// 6.
+    public record Leaving(Undone undone) implements Entry {
+        @Override
+        public String name() {
+            return "leaving-" + undone.number();
         }
     }
 
@@ -155,6 +214,9 @@ public final class Logbook {
     private final List<Found> open = new ArrayList<>();
     private @Nullable Begun begun;
     private @Nullable Stopped stopped;
+    private final SortedMap<Integer, Undone> undone = new TreeMap<>();
+    private final Map<Integer, Undone> leaving = new TreeMap<>();
+    private int lastIncarnation;
 
     /// The most acceptances that a stored entry counts. A restore may have taken those themselves.
     private final int counted;
@@ -169,7 +231,8 @@ public final class Logbook {
             case Page page -> page.acceptances();
             case Found found -> found.acceptances();
             case Begun each -> each.number() - 1;
-            case Stopped _ -> 0;
+            case Undone each -> each.number() - 1;
+            case Stopped _, Numbered _, Leaving _ -> 0;
             case Accepted acceptance -> acceptance.number();
             case Sealed sealed -> sealed.id().acceptances();
         };
@@ -179,6 +242,9 @@ public final class Logbook {
         switch (entry) {
             case Page page -> pages.put(page.name(), page);
             case Sealed _ -> {}
+            case Numbered(int incarnation) -> lastIncarnation = Math.max(lastIncarnation, incarnation);
+            case Leaving(Undone each) -> leaving.put(each.number() - 1, each);
+            case Undone each -> addUndone(each);
             case Stopped stop -> stopped = stop;
             case Found found -> {
                 if (isNews(found.lost().partition(), found.acceptances())) {
@@ -191,6 +257,43 @@ public final class Logbook {
                 open.removeIf(found -> isAccepted(found.lost().partition(), found.acceptances()));
             }
         }
+    }
+
+    /// The later layouts' acceptances went back to points of their own, and so to none before this one's.
+    private void addUndone(Undone decision) {
+        undone.put(decision.number(), decision);
+        add(new Numbered(decision.through()));
+        add(new Begun(decision.number()));
+        decision.accepted().stream()
+                .filter(each -> !accepted.containsKey(each.number()))
+                .forEach(each -> add(
+                        new Accepted(each.number(), each.wallMs(), each.losses(), decision.point(), each.outcome())));
+        decision.losses().forEach(found -> add(new Found(decision.number() - 1, found.wallMs(), found.lost())));
+    }
+
+    /// The last time that the job has gone back to this layout, if it has.
+    public @Nullable Undone undone() {
+        return undone.isEmpty() ? null : undone.lastEntry().getValue();
+    }
+
+    /// Whether the job has gone back from a resize's layout to this one.
+    public boolean isUndone(ResizeRun run) {
+        return undone.values().stream().anyMatch(each -> run.incarnation() <= each.through());
+    }
+
+    public List<OutputCount> undoneCounts() {
+        return undone.values().stream().flatMap(each -> each.counts().stream()).toList();
+    }
+
+    /// Null unless the acceptance that has begun is to end in a former layout.
+    public @Nullable Undone leaving() {
+        Begun open = begun();
+        return open == null ? null : leaving.get(open.number());
+    }
+
+    /// The highest that this layout or any undone successor has given to a resize, or 0.
+    public int lastIncarnation() {
+        return lastIncarnation;
     }
 
     /// Whether evidence of a loss would tell of one that is neither open nor accepted.
@@ -209,7 +312,7 @@ public final class Logbook {
     }
 
     public @Nullable Stopped stopped() {
-        return stopped;
+        return stopped != null && stopped.resize() != null && isUndone(stopped.resize()) ? null : stopped;
     }
 
     /// How many times losses have been accepted.
@@ -221,7 +324,9 @@ public final class Logbook {
     /// that a restore has taken from the logbook does not count, since all sources' copies are then made again.
     public boolean descendsFrom(PointId id) {
         return accepted.tailMap(id.acceptances() + 1).values().stream()
-                .allMatch(later -> later.wentBackTo() != null && id.compareTo(later.wentBackTo()) <= 0);
+                        .allMatch(later -> later.wentBackTo() != null && id.compareTo(later.wentBackTo()) <= 0)
+                && undone.tailMap(id.acceptances() + 1).values().stream()
+                        .allMatch(later -> id.compareTo(later.point()) <= 0);
     }
 
     /// Oldest first.
@@ -296,9 +401,11 @@ public final class Logbook {
         return pages.get(LanePage.nameOf(lane)) instanceof LanePage page ? page : null;
     }
 
-    /// The job's later versions, oldest first, as the cluster's ledger last showed them.
+    /// The job's later versions, oldest first, as this layout's ledger or an undone successor's last showed them.
     public List<JobVersion> upgrades() {
-        return pages.get(ClusterPage.NAME) instanceof ClusterPage page ? page.upgrades() : List.of();
+        List<JobVersion> own = pages.get(ClusterPage.NAME) instanceof ClusterPage page ? page.upgrades() : List.of();
+        Undone last = undone();
+        return last != null && last.upgrades().size() > own.size() ? last.upgrades() : own;
     }
 
     public @Nullable Page clusterPage() {

@@ -8,6 +8,9 @@ import java.util.concurrent.CompletableFuture;
 ///
 /// Callers poll the futures, and attach nothing to them.
 public interface LogbookStore {
+    /// That of one of the job's layouts.
+    LogbookStore ofLayout(int incarnation);
+
     /// Leaves out entries that are damaged.
     CompletableFuture<List<Logbook.Entry>> read();
 

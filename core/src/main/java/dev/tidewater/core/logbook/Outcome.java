@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.resize.Sizes;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /// @param givenUp the partitions whose bins may count surviving input other than once
 /// @param unreplaced output that may not fit the kept state, and stands all the same
 /// @param stopMs null unless the job goes no further than this time, since a source has gained partitions
+/// @param formerSizes null unless the job went back past a resize, and has these again
 public record Outcome(
         @Nullable Long pointMs,
         List<Sent> abandoned,
@@ -27,7 +29,8 @@ public record Outcome(
         List<Partition> expired,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<Partition> givenUp,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<Unreplaced> unreplaced,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long stopMs) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long stopMs,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Sizes formerSizes) {
     /// The `pointMs` of a job that went back to its start.
     public static final long JOBS_START = 0;
 

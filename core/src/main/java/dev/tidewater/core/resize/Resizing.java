@@ -1,5 +1,8 @@
 package dev.tidewater.core.resize;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.savepoint.LanePlace;
@@ -14,12 +17,32 @@ import org.jspecify.annotations.Nullable;
 /// @param upgrades the job's versions until then
 /// @param places by stage, where the savepoint's time fell in each former lane
 /// @param takeover null while the job only follows
+/// @param predecessor null if it was resized before the sixth rules
 public record Resizing(
         int firstIncarnation,
         int formerLanes,
         List<JobVersion> upgrades,
         Map<Integer, List<LanePlace>> places,
-        @Nullable Takeover takeover) {
+        @Nullable Takeover takeover,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Predecessor predecessor) {
+    public Resizing(
+            int firstIncarnation,
+            int formerLanes,
+            List<JobVersion> upgrades,
+            Map<Integer, List<LanePlace>> places,
+            @Nullable Takeover takeover) {
+        this(firstIncarnation, formerLanes, upgrades, places, takeover, null);
+    }
+
+    public static @Nullable Predecessor predecessorIn(JobSpec spec) {
+        Resizing resizing = spec.resizing();
+        return resizing == null ? null : resizing.predecessor;
+    }
+
+    /// The least of the [Formats] that the job had when it was resized.
+    public int format() {
+        return predecessor == null ? Formats.FIFTH : Formats.SIXTH;
+    }
 
     /// That of the former lane which had a lane's keys. A bridge has none.
     public @Nullable LanePlace placeFor(LaneId lane) {
@@ -28,6 +51,10 @@ public record Resizing(
     }
 
     public Resizing with(Takeover agreed) {
-        return new Resizing(firstIncarnation, formerLanes, upgrades, places, agreed);
+        return new Resizing(firstIncarnation, formerLanes, upgrades, places, agreed, predecessor);
+    }
+
+    Resizing after(Predecessor former) {
+        return new Resizing(firstIncarnation, formerLanes, upgrades, places, takeover, former);
     }
 }

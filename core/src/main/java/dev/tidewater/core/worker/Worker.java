@@ -9,6 +9,7 @@ import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.OutgrownException;
 import dev.tidewater.core.log.Beat;
 import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.TrimmedException;
 import dev.tidewater.core.message.Account.Activity;
@@ -287,6 +288,9 @@ public final class Worker implements AutoCloseable {
             return false;
         } catch (TrimmedException e) {
             retirement.resign("it fell too far behind in a ledger: " + e.getMessage(), lanes);
+            return false;
+        } catch (LogGapException e) {
+            retirement.resign("it cannot read a ledger: " + e.getMessage(), lanes);
             return false;
         }
     }

@@ -15,6 +15,11 @@ final class MemoryLogbook implements LogbookStore {
     boolean isAway;
 
     @Override
+    public LogbookStore ofLayout(int incarnation) {
+        throw new AssertionError("the job has one layout");
+    }
+
+    @Override
     public CompletableFuture<List<Logbook.Entry>> read() {
         return isAway ? new CompletableFuture<>() : CompletableFuture.completedFuture(List.copyOf(entries.values()));
     }

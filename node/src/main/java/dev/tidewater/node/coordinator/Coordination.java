@@ -26,9 +26,12 @@ import dev.tidewater.node.job.StoredAmendments;
 import dev.tidewater.node.job.StoredLogbook;
 import dev.tidewater.node.job.VersionStore;
 import dev.tidewater.state.io.SystemClock;
+import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.apache.kafka.common.KafkaException;
@@ -49,6 +52,7 @@ final class Coordination implements AutoCloseable {
 
     private final AggregatorLoop aggregation = new AggregatorLoop();
     private final Restart restart;
+    private final Map<String, CheckpointStore> formerStores = new ConcurrentHashMap<>();
 
     /// Starts what a layout needs even while it is silent.
     Coordination(String name, Cluster cluster, CoordinatorSettings settings, Outbox outbox, Restart restart)
@@ -56,7 +60,9 @@ final class Coordination implements AutoCloseable {
         this.cluster = cluster;
         this.restart = restart;
         this.topics = threads.own(Retries.untilKafkaAnswers(cluster.kafka(), Topics::open));
-        StoredLogbook logbook = new StoredLogbook(cluster.openStore());
+        StoredLogbook logbook = new StoredLogbook(
+                cluster.openStore(),
+                incarnation -> formerStores.computeIfAbsent(cluster.job().suffixOf(incarnation), cluster::storeOf));
         // The board keeps the workers' time by the monotonic clock, so all that read it need the same one.
         SystemClock clock = new SystemClock();
         Executor planner = threads.own(Executors.newSingleThreadExecutor(

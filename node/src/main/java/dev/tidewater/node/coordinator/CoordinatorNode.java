@@ -109,8 +109,14 @@ public final class CoordinatorNode {
     }
 
     /// Goes over to the layout that the job's record names, if that is a later one.
+    /// To go back to an earlier one, the process starts afresh.
     synchronized void heed(JobRecord job) {
-        if (job.spec().incarnation() > serving.layout().incarnation()) {
+        if (job.undone() < first.job().undone()) {
+            return;
+        }
+        if (job.undone() > first.job().undone()) {
+            restart.now();
+        } else if (job.spec().incarnation() > serving.layout().incarnation()) {
             serving = serve(job);
             List.copyOf(running.values()).forEach(this::drop);
             LOG.info("The job now has {}", Sizes.of(job.spec()));

@@ -69,6 +69,8 @@ final class Resizer implements Runnable {
             try {
                 if (own.loop.standing() == Standing.STANDS_BY) {
                     dropSuccessor();
+                } else if (own.loop.view(leader -> leader.resizes().isUndone())) {
+                    steps.followStore();
                 } else {
                     Optional<ResizeRun> run =
                             own.loop.view(leader -> leader.resizes().recorded());
@@ -81,7 +83,7 @@ final class Resizer implements Runnable {
                 }
             } catch (RefusedException _) {
                 // It has just been deposed.
-            } catch (RuntimeException e) {
+            } catch (IOException | RuntimeException e) {
                 Waits.heedInterrupt();
                 LOG.warn("A step of the resize is tried again: {}", e.toString());
             }
@@ -127,6 +129,7 @@ final class Resizer implements Runnable {
             LOG.info("Dividing the state among {}", run.sizes());
             steps.divide(
                     run,
+                    own.loop.view(leader -> leader.resizes().bequest()),
                     versions,
                     new Division.Means(
                             scratch, Math.ceilDiv(all.threads(), 2), all.bufferBytes(), all.sizes(), all.random()));
@@ -159,8 +162,8 @@ final class Resizer implements Runnable {
         }
     }
 
-    /// The former layouts stay until this one has a restore point. Its savepoint stays for `verify`, for as long as
-    /// the input after it does.
+    /// The former layouts stay while the job may go back to them. This one's savepoint stays for `verify`, for as long
+    /// as the input after it does.
     private void tidy(Optional<ResizeRun> last) {
         JobSpec spec = own.cluster.job().spec();
         Resizing resizing = spec.resizing();
@@ -171,7 +174,10 @@ final class Resizer implements Runnable {
                 each < end && System.nanoTime() - nextTidyingNs >= 0;
                 each++) {
             try {
+                int layout = each;
                 if (tidied.contains(each)
+                        || (each < spec.incarnation()
+                                && own.loop.view(leader -> leader.needs().keepsLayout(layout)))
                         || (each == spec.incarnation()
                                 && own.loop.view(leader -> leader.needs().ledMs()) < retentionMs)
                         || (each <= spec.incarnation()

@@ -12,7 +12,7 @@ import java.util.concurrent.Executors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Keeps a loss in Kafka from undoing a resize, whose former layout can never run again.
+/// Keeps the job's record at the layout that the store names, whatever Kafka has lost.
 final class TakeoverGuard {
     private static final Logger LOG = LoggerFactory.getLogger(TakeoverGuard.class);
     private static final Duration RETRY = Duration.ofSeconds(5);
@@ -25,14 +25,14 @@ final class TakeoverGuard {
         this.cluster = cluster;
     }
 
-    /// Amends a record that lacks a takeover which the store has. It returns at once, since the store may be away.
+    /// Amends a record that lacks a takeover or its undoing. It returns at once, since the store may be away.
     void check(JobRecord job) {
         thread.execute(() -> Waits.until(Waits.FOREVER, RETRY, () -> compare(job)));
     }
 
     private boolean compare(JobRecord seen) {
         try (Topics topics = Topics.open(cluster.connection())) {
-            new JobResize(cluster.as(seen), topics).regainTakeover();
+            new JobResize(cluster.as(seen), topics).followStore();
             return true;
         } catch (IOException | RuntimeException e) {
             LOG.warn("The job's layout is compared with the store's later: {}", e.toString());

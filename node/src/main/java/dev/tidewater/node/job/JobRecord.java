@@ -8,6 +8,7 @@ import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Migration;
+import dev.tidewater.core.resize.Resizing;
 import dev.tidewater.kafka.Durability;
 import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.KafkaConfig;
@@ -39,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 /// @param zoneRules see [ZoneRulesVersion]; null until a worker has recorded its own
 /// @param wiring null unless an upgrade has added a sink or a stage
 /// @param successor null unless a resize is under way
+/// @param undone the highest incarnation from which the job has gone back to an earlier one, or 0
 public record JobRecord(
         int version,
         String id,
@@ -54,13 +56,50 @@ public record JobRecord(
         Map<String, Long> sinkRetentionsMs,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String zoneRules,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Wiring wiring,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Incarnation successor) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Incarnation successor,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int undone) {
     static final int VERSION = Formats.NEWEST;
 
     private record Versioned(int version) {}
 
     public JobRecord {
         sinkRetentionsMs = Objects.requireNonNullElse(sinkRetentionsMs, Map.of());
+    }
+
+    /// For a new job.
+    public JobRecord(
+            int version,
+            String id,
+            String name,
+            String fingerprint,
+            Map<String, String> params,
+            JobSpec spec,
+            Durability durability,
+            Fencing fencing,
+            Map<String, TopicIdentity> topics,
+            String store,
+            @Nullable Conversion conversion,
+            Map<String, Long> sinkRetentionsMs,
+            @Nullable String zoneRules,
+            @Nullable Wiring wiring,
+            @Nullable Incarnation successor) {
+        this(
+                version,
+                id,
+                name,
+                fingerprint,
+                params,
+                spec,
+                durability,
+                fencing,
+                topics,
+                store,
+                conversion,
+                sinkRetentionsMs,
+                zoneRules,
+                wiring,
+                successor,
+                0);
     }
 
     /// What a resize changes.
@@ -97,7 +136,8 @@ public record JobRecord(
                 sinkRetentionsMs,
                 zoneRules,
                 wiring,
-                successor);
+                successor,
+                undone);
     }
 
     public JobRecord withSinkRetention(String sink, Duration retention) {
@@ -118,7 +158,8 @@ public record JobRecord(
                 all,
                 zoneRules,
                 wiring,
-                successor);
+                successor,
+                undone);
     }
 
     JobRecord withZoneRules(String rules) {
@@ -137,7 +178,8 @@ public record JobRecord(
                 sinkRetentionsMs,
                 rules,
                 wiring,
-                successor);
+                successor,
+                undone);
     }
 
     JobRecord rewired(Wiring extended, Map<String, TopicIdentity> all) {
@@ -156,7 +198,8 @@ public record JobRecord(
                 sinkRetentionsMs,
                 zoneRules,
                 extended,
-                successor);
+                successor,
+                undone);
     }
 
     JobRecord with(Incarnation own, @Nullable Incarnation next) {
@@ -175,7 +218,28 @@ public record JobRecord(
                 sinkRetentionsMs,
                 zoneRules,
                 wiring,
-                next);
+                next,
+                undone);
+    }
+
+    JobRecord backAt(Incarnation former, int through) {
+        return new JobRecord(
+                version,
+                id,
+                name,
+                fingerprint,
+                params,
+                former.spec,
+                durability,
+                fencing,
+                former.topics,
+                store,
+                conversion,
+                sinkRetentionsMs,
+                zoneRules,
+                wiring,
+                null,
+                through);
     }
 
     JobRecord withSuccessor(@Nullable Incarnation next) {
@@ -199,7 +263,18 @@ public record JobRecord(
 
     /// Tells apart what two layouts of one job keep side by side. It is empty until the job is resized.
     public String suffix() {
-        return spec.resizing() == null ? "" : "." + spec.incarnation();
+        return suffixOf(spec.incarnation());
+    }
+
+    /// The same for any of its layouts.
+    public String suffixOf(int incarnation) {
+        return incarnation == firstIncarnation() ? "" : "." + incarnation;
+    }
+
+    /// The one before any resize.
+    public int firstIncarnation() {
+        Resizing resizing = spec.resizing();
+        return resizing == null ? spec.incarnation() : resizing.firstIncarnation();
     }
 
     /// The job's first version, with the sinks and stages that upgrades have added.

@@ -1,5 +1,7 @@
 package dev.tidewater.node.job;
 
+import dev.tidewater.core.coordinator.resizing.Bequest;
+import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
@@ -7,7 +9,6 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.resize.ResizeRun;
-import dev.tidewater.core.resize.Resizing;
 import dev.tidewater.core.resize.Sizes;
 import dev.tidewater.core.resize.Successor;
 import dev.tidewater.core.resize.Takeover;
@@ -23,6 +24,9 @@ import dev.tidewater.state.savepoint.Savepoint;
 import dev.tidewater.state.savepoint.SavepointWriter;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -37,9 +41,9 @@ import java.util.stream.Collectors;
 /// @param cluster as the layout sees it that has the output
 public record JobResize(Cluster cluster, Topics topics) {
     /// Makes the successor's topics and first checkpoints, and adds it to the job's record.
-    public void divide(ResizeRun run, VersionStore versions, Division.Means means) throws IOException {
+    public void divide(ResizeRun run, Bequest bequest, VersionStore versions, Division.Means means) throws IOException {
         if (successorIn(run).isEmpty()) {
-            addSuccessor(run, versions, means);
+            addSuccessor(run, bequest, versions, means);
         }
         try (CheckpointStore store = cluster.openStore()) {
             new StoredAmendments(store)
@@ -47,15 +51,55 @@ public record JobResize(Cluster cluster, Topics topics) {
         }
     }
 
+    /// Takes the job's record one step towards the layout that the store names.
+    public void followStore() throws IOException {
+        JobRecord job = cluster.job();
+        List<Logbook.Undone> undone = new ArrayList<>();
+        for (int each = job.firstIncarnation(); each <= job.spec().incarnation(); each++) {
+            try (CheckpointStore store = cluster.storeOf(job.suffixOf(each))) {
+                undone.addAll(new StoredLogbook(store).findUndone());
+            }
+        }
+        undone.removeIf(each -> each.through() <= job.undone());
+        if (undone.isEmpty()) {
+            regainTakeover();
+        } else {
+            goBack(Collections.max(undone, Comparator.comparingInt(Logbook.Undone::through)));
+        }
+    }
+
+    /// Makes a former layout the job again. It gets the topics that upgrades have added since.
+    private void goBack(Logbook.Undone undone) throws IOException {
+        if (!isOfThisLayout(amend(UnaryOperator.identity()))) {
+            return;
+        }
+        try (CheckpointStore store = cluster.storeOf(cluster.job().suffixOf(undone.to()))) {
+            JobSpec spec = new StoredLogbook(store)
+                    .findStop()
+                    .map(Logbook.Stopped::estate)
+                    .orElseThrow(() -> new IOException("the store lacks the job's former layout"))
+                    .spec();
+            Layout layout = new Layout(cluster.layout().graph(), spec);
+            new TopicSetup(topics)
+                    .grow(layout.topics().stream()
+                            .filter(topic -> topic.use() == Topic.Use.LEDGER && topics.exists(topic.name()))
+                            .toList());
+            JobRecord.Incarnation former = new JobRecord.Incarnation(spec, createTopics(layout, store));
+            var _ = amend(newest -> newest.backAt(former, undone.through()));
+        }
+    }
+
     /// Makes the successor the job again, if only the store knows of its takeover. Its topics may have to be made anew.
     /// It then finds by itself what its logs have lost.
-    public void regainTakeover() throws IOException {
+    private void regainTakeover() throws IOException {
         try (CheckpointStore store = cluster.openStore()) {
-            ResizeRun run = new StoredLogbook(store).findTakeover().orElse(null);
+            ResizeRun run = new StoredLogbook(store)
+                    .findStop()
+                    .map(Logbook.Stopped::resize)
+                    .orElse(null);
             if (run == null
-                    || !amend(UnaryOperator.identity())
-                            .suffix()
-                            .equals(cluster.job().suffix())) {
+                    || run.incarnation() <= cluster.job().undone()
+                    || !isOfThisLayout(amend(UnaryOperator.identity()))) {
                 return;
             }
             JobSpec spec = new StoredAmendments(store)
@@ -69,12 +113,15 @@ public record JobResize(Cluster cluster, Topics topics) {
         }
     }
 
-    private void addSuccessor(ResizeRun run, VersionStore versions, Division.Means means) throws IOException {
+    private void addSuccessor(ResizeRun run, Bequest bequest, VersionStore versions, Division.Means means)
+            throws IOException {
         JobRecord job = cluster.job();
         try (CheckpointStore files = cluster.placeOf(run.url());
                 CheckpointStore store = cluster.storeOf("." + run.incarnation())) {
             Savepoint savepoint = Savepoint.open(files);
-            JobSpec spec = Successor.of(cluster.layout(), run, savepoint.id(), savepoint.job(), topics::endOffsets);
+            JobSpec spec = bequest.addTo(
+                    Successor.of(cluster.layout(), run, savepoint.id(), savepoint.job(), topics::endOffsets));
+            bequest.accepted().forEach(new StoredLogbook(store)::writeNow);
             Layout layout = new Layout(cluster.layout().graph(), spec);
             new TopicSetup(topics)
                     .checkGrowth(sourcesOf(layout).stream()
@@ -144,18 +191,19 @@ public record JobResize(Cluster cluster, Topics topics) {
                 .toList();
     }
 
+    /// That of its successor, or else the last that has been undone, or 0.
     static int incarnationAfter(JobRecord job) {
-        return job.ofSuccessor().map(next -> next.spec().incarnation()).orElse(0);
+        return job.ofSuccessor().map(next -> next.spec().incarnation()).orElse(job.undone());
     }
 
     /// It leaves alone a record that has gone on to another layout or job.
     private JobRecord amend(UnaryOperator<JobRecord> change) {
+        return cluster.job().amend(topics, newest -> isOfThisLayout(newest) ? change.apply(newest) : newest);
+    }
+
+    private boolean isOfThisLayout(JobRecord newest) {
         JobRecord job = cluster.job();
-        return job.amend(
-                topics,
-                newest -> newest.id().equals(job.id()) && newest.suffix().equals(job.suffix())
-                        ? change.apply(newest)
-                        : newest);
+        return newest.id().equals(job.id()) && newest.suffix().equals(job.suffix()) && newest.undone() == job.undone();
     }
 
     /// Empty until its state has been divided.
@@ -173,8 +221,8 @@ public record JobResize(Cluster cluster, Topics topics) {
                 new JobRecord.Incarnation(Successor.takingOver(successor.spec(), takeover), successor.topics()), null));
     }
 
-    /// Gives the job's own topics a partition for each lane. That would stop the former layout, so it follows
-    /// [#takeOver].
+    /// Gives the job's own topics a partition for each lane. That would stop a former layout under release 0.5.0, so
+    /// it follows [#takeOver].
     public static void addPartitions(Layout layout, Topics topics) {
         if (layout.spec().resizing() != null) {
             new TopicSetup(topics).grow(sourcesOf(layout));
@@ -186,10 +234,10 @@ public record JobResize(Cluster cluster, Topics topics) {
     /// @param sizes at least as large as it was
     public void remove(int incarnation, Sizes sizes) throws IOException {
         JobRecord job = amend(newest -> incarnationAfter(newest) == incarnation ? newest.withSuccessor(null) : newest);
-        JobSpec spec = cluster.job().spec();
-        Resizing resizing = spec.resizing();
-        boolean isFirst = resizing != null && incarnation == resizing.firstIncarnation();
-        try (CheckpointStore store = cluster.storeOf(isFirst ? "" : "." + incarnation)) {
+        if (!isOfThisLayout(job)) {
+            return;
+        }
+        try (CheckpointStore store = cluster.storeOf(job.suffixOf(incarnation))) {
             for (Stage stage : cluster.layout().stages()) {
                 int lanes = stage.kind() == Stage.Kind.EXCHANGE ? sizes.exchangeLanes() : sizes.lanes();
                 for (int lane = 0; lane < lanes; lane++) {

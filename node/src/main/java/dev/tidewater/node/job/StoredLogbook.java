@@ -5,7 +5,6 @@ import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.LogbookStore;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.model.LaneId;
-import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.node.Retries;
 import dev.tidewater.state.io.SystemClock;
 import dev.tidewater.state.store.CheckpointStore;
@@ -15,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
@@ -31,8 +31,24 @@ public final class StoredLogbook implements LogbookStore {
 
     private final CheckpointStore store;
 
+    private final IntFunction<CheckpointStore> layouts;
+
+    /// For a caller that looks at one layout.
     public StoredLogbook(CheckpointStore store) {
+        this(store, _ -> {
+            throw new IllegalStateException("it knows no other layout");
+        });
+    }
+
+    /// @param layouts gives the store as the layout of an incarnation sees it
+    public StoredLogbook(CheckpointStore store, IntFunction<CheckpointStore> layouts) {
         this.store = store;
+        this.layouts = layouts;
+    }
+
+    @Override
+    public LogbookStore ofLayout(int incarnation) {
+        return new StoredLogbook(layouts.apply(incarnation), layouts);
     }
 
     /// Blocks, and tries only once.
@@ -50,9 +66,18 @@ public final class StoredLogbook implements LogbookStore {
         }
     }
 
-    /// The resize that has ended this layout. It is as [#readNow].
-    Optional<ResizeRun> findTakeover() {
-        return readEntry(Logbook.Stopped.NAME + SUFFIX).map(entry -> ((Logbook.Stopped) entry).resize());
+    /// This layout's last stop, even if that has been undone. It is as [#readNow].
+    Optional<Logbook.Stopped> findStop() {
+        return readEntry(Logbook.Stopped.NAME + SUFFIX).map(Logbook.Stopped.class::cast);
+    }
+
+    /// The times that the job has gone back to this layout.
+    List<Logbook.Undone> findUndone() throws IOException {
+        return store.list(FOLDER).stream()
+                .filter(name -> name.startsWith(Logbook.Undone.PREFIX) && name.endsWith(SUFFIX))
+                .flatMap(name -> readEntry(name).stream())
+                .map(Logbook.Undone.class::cast)
+                .toList();
     }
 
     /// The landmarks of the cluster's ledger in a layout's logbook. There are none before a leader has run.
@@ -109,7 +134,7 @@ public final class StoredLogbook implements LogbookStore {
                 .allMatch(Boolean::booleanValue));
     }
 
-    private Logbook.Entry writeNow(Logbook.Entry entry) {
+    Logbook.Entry writeNow(Logbook.Entry entry) {
         try {
             PackedJson.put(store, FOLDER, entry.name() + SUFFIX, entry);
             return entry;

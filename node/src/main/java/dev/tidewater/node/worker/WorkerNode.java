@@ -77,7 +77,11 @@ public final class WorkerNode {
     }
 
     private void heed(JobRecord job) {
-        if (!layouts.isEmpty() && job.spec().incarnation() < layouts.firstKey()) {
+        if (job.undone() > first.job().undone()) {
+            host.restart().now();
+        }
+        if (job.undone() != first.job().undone()
+                || (!layouts.isEmpty() && job.spec().incarnation() < layouts.firstKey())) {
             return;
         }
         Set<Integer> gone = new HashSet<>(layouts.keySet());

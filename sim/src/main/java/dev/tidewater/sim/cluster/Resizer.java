@@ -1,6 +1,9 @@
 package dev.tidewater.sim.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.core.coordinator.Coordinator;
+import dev.tidewater.core.coordinator.resizing.Bequest;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
@@ -12,9 +15,9 @@ import dev.tidewater.sim.world.Violation;
 import dev.tidewater.state.savepoint.Savepoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Does for one resize what a real node's threads do. The successor has machines of its own, so that faults can strike
@@ -26,6 +29,7 @@ public final class Resizer {
     private @Nullable Cluster successor;
     private int lastIncarnation;
     private boolean isRecorded;
+    private boolean isUndone;
 
     /// @param onStart is given each successor, since a resize that fails may be asked for again
     public Resizer(Cluster former, Consumer<Cluster> onStart) {
@@ -37,10 +41,32 @@ public final class Resizer {
 
     /// The successor, once the job's record names it as the job.
     public Optional<Cluster> result() {
-        return Optional.ofNullable(successor).filter(_ -> isRecorded);
+        return Optional.ofNullable(successor).filter(_ -> isRecorded && !isUndone);
+    }
+
+    public Cluster former() {
+        return former;
+    }
+
+    /// Whether it has had its takeover, and so does nothing for a further resize.
+    public boolean isSpent() {
+        return isRecorded;
+    }
+
+    /// Some of the successor's processes run on for long. Those of the former layout start afresh.
+    private void undo(Cluster job) {
+        isUndone = true;
+        job.nodes().forEach(node -> world.scheduler().after(world.dice().scale(1, 20_000) * Scheduler.MS, node::kill));
+        former.nodes().forEach(Node::kill);
+        if (!world.logbook().isUndone(world.layout().spec().incarnation())) {
+            former.nodes().forEach(Node::start);
+        }
     }
 
     private void look() {
+        if (isRecorded && !isUndone && world.logbook().isUndone(lastIncarnation)) {
+            undo(requireNonNull(successor));
+        }
         for (int index = 0; index < former.coordinators().size() && !isRecorded; index++) {
             CoordinatorNode node = former.coordinators().get(index);
             if (node.leads()) {
@@ -66,9 +92,8 @@ public final class Resizer {
 
     /// The cluster's ledger may have lost it.
     private Optional<ResizeRun> storedTakeover() {
-        return world.logbook().entries().stream()
-                .flatMap(entry -> Stream.ofNullable(entry instanceof Logbook.Stopped stop ? stop.resize() : null))
-                .findAny();
+        return Optional.ofNullable(new Logbook(world.logbook().entries()).stopped())
+                .map(Logbook.Stopped::resize);
     }
 
     private void act(CoordinatorNode node, Coordinator leader, ResizeRun run) {
@@ -81,7 +106,7 @@ public final class Resizer {
         }
         if (run.state() == ResizeRun.State.DIVIDING) {
             if (run.incarnation() > lastIncarnation) {
-                divide(run);
+                divide(run, leader.resizes().bequest());
             }
             leader.resizes().onDivided(run, null);
         } else if (successor != null && run.takeover() != null) {
@@ -101,12 +126,14 @@ public final class Resizer {
         }
     }
 
-    private void divide(ResizeRun run) {
+    private void divide(ResizeRun run, Bequest bequest) {
         try {
             Savepoint savepoint = Savepoint.open(former.archive().at(run.url()));
-            JobSpec spec = Successor.of(former.recorded(), run, savepoint.id(), savepoint.job(), world::ends);
-            successor = new Cluster(
-                    world.restored(new Layout(world.layout().graph(), spec), savepoint, spec.inheritance()));
+            JobSpec spec =
+                    bequest.addTo(Successor.of(former.recorded(), run, savepoint.id(), savepoint.job(), world::ends));
+            World next = world.restored(new Layout(world.layout().graph(), spec), savepoint, spec.inheritance());
+            next.logbook().putBack(List.copyOf(bequest.accepted()));
+            successor = new Cluster(next);
             lastIncarnation = run.incarnation();
             onStart.accept(successor);
         } catch (IOException e) {
@@ -120,7 +147,11 @@ public final class Resizer {
         job.takeOver(new Layout(
                 world.layout().graph(), Successor.takingOver(job.recorded().spec(), agreed)));
         former.nodes()
-                .forEach(node -> world.scheduler().after(world.dice().scale(1, 20_000) * Scheduler.MS, node::kill));
+                .forEach(node -> world.scheduler().after(world.dice().scale(1, 20_000) * Scheduler.MS, () -> {
+                    if (!isUndone) {
+                        node.kill();
+                    }
+                }));
         job.coordinators()
                 .forEach(node -> world.scheduler().after(world.dice().scale(1, 500) * Scheduler.MS, () -> {
                     node.start();

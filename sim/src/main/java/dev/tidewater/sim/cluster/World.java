@@ -50,7 +50,15 @@ public record World(
                         layout.lanes().size(),
                         new Machine("janitor", scheduler, new Dice(0)))
                 : new SimStore(network, dice.split(), setup.state());
-        return new World(layout, setup, scheduler, dice, network, brokers, store, new SimLogbook(network, store));
+        return new World(
+                layout,
+                setup,
+                scheduler,
+                dice,
+                network,
+                brokers,
+                store,
+                new SimLogbook(network, store, layout.spec().incarnation()));
     }
 
     /// The world of a job that starts from a savepoint, with the same brokers and a new store. Its state is divided in
@@ -86,7 +94,7 @@ public record World(
                     network,
                     brokers,
                     files,
-                    new SimLogbook(network, files));
+                    logbook.next(files, next.spec().incarnation()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

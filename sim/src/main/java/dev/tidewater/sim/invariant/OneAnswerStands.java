@@ -3,9 +3,9 @@ package dev.tidewater.sim.invariant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.core.coordinator.view.OutputCount;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.Outcome;
+import dev.tidewater.core.logbook.OutputCount;
 import dev.tidewater.sim.log.Brokers;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.workload.Counting;

@@ -1,8 +1,8 @@
 package dev.tidewater.sim.invariant;
 
-import dev.tidewater.core.coordinator.view.OutputCount;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.logbook.OutputCount;
 import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.sim.log.Brokers;
 import dev.tidewater.sim.log.Stored;

@@ -1,5 +1,7 @@
 package dev.tidewater.sim.state;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.LogbookStore;
 import dev.tidewater.core.logbook.RestorePoint;
@@ -23,12 +25,34 @@ public final class SimLogbook {
 
     private final Network network;
     private final Store store;
+    private final List<Logbook.Undone> undone = new ArrayList<>();
     private final Map<String, byte[]> files = new TreeMap<>();
     private final List<Consumer<Logbook.Entry>> observers = new ArrayList<>();
 
-    public SimLogbook(Network network, Store store) {
+    /// Those of all layouts and jobs in the same logs, by incarnation.
+    private final Map<Integer, SimLogbook> family;
+
+    public SimLogbook(Network network, Store store, int incarnation) {
+        this(network, store, incarnation, new TreeMap<>());
+    }
+
+    private SimLogbook(Network network, Store store, int incarnation, Map<Integer, SimLogbook> family) {
         this.network = network;
         this.store = store;
+        this.family = family;
+        family.put(incarnation, this);
+    }
+
+    /// An empty one for a later layout or job.
+    public SimLogbook next(Store its, int incarnation) {
+        return new SimLogbook(network, its, incarnation, family);
+    }
+
+    /// Whether the job has gone back from a layout to an earlier one.
+    public boolean isUndone(int incarnation) {
+        return family.values().stream()
+                .flatMap(each -> each.undone.stream())
+                .anyMatch(each -> each.to() < incarnation && incarnation <= each.through());
     }
 
     public List<Logbook.Entry> entries() {
@@ -57,6 +81,11 @@ public final class SimLogbook {
     /// A client for one thread.
     public LogbookStore connect(Actor actor) {
         return new LogbookStore() {
+            @Override
+            public LogbookStore ofLayout(int incarnation) {
+                return requireNonNull(family.get(incarnation)).connect(actor);
+            }
+
             @Override
             public CompletableFuture<List<Logbook.Entry>> read() {
                 return call(actor, SimLogbook.this::entries, new CompletableFuture<>());
@@ -94,6 +123,9 @@ public final class SimLogbook {
 
     private Logbook.Entry put(Logbook.Entry entry) {
         files.put(entry.name(), Json.write(entry));
+        if (entry instanceof Logbook.Undone decision) {
+            undone.add(decision);
+        }
         observers.forEach(observer -> observer.accept(entry));
         return entry;
     }

@@ -168,7 +168,7 @@ class AfterLossTest {
                 0,
                 List.of(loss),
                 null,
-                new Outcome(pointMs, listed, List.of(), List.of(), List.of(), List.of(), null));
+                new Outcome(pointMs, listed, List.of(), List.of(), List.of(), List.of(), null, null));
     }
 
     private void copy(char name, long offset, int rollback) {

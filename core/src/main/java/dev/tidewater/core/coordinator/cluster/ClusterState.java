@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidewater.core.logbook.Logbook;
-import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.plan.Plan;
@@ -77,7 +76,7 @@ public final class ClusterState {
         savepoints = SavepointBook.EMPTY.scheduled(spec.beginning().schedule());
         Resizing resized = spec.resizing();
         if (resized != null) {
-            format = Math.max(format, Formats.FIFTH);
+            format = Math.max(format, resized.format());
             upgrades.addAll(resized.upgrades());
         }
     }

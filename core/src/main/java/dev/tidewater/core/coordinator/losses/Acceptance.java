@@ -12,8 +12,12 @@ import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneLogs;
+import dev.tidewater.core.resize.ResizeRun;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
@@ -25,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 /// It first finds out whether that can be done, so that a refusal changes nothing. Then it halts all lanes, fences
 /// their writers, and records a [Resumption]. If output has only expired, just the lanes that wrote it start again,
 /// from where they were.
+///
+/// If only a former layout has a whole restore point, it hands the acceptance over to that one once the writers are
+/// fenced.
 ///
 /// The lanes stay halted until the logbook has the result, which comes last. So if it is cut short, it can be given
 /// again.
@@ -49,6 +56,20 @@ final class Acceptance {
     private record Resuming(Logbook.Accepted accepted) implements Phase {}
 
     private record Recording(Logbook.Accepted accepted, CompletableFuture<?> written) implements Phase {}
+
+    /// This layout's logbook is told of the way back.
+    private record Leaving(Logbook.Undone undone, CompletableFuture<?> written) implements Phase {}
+
+    /// The leader makes sure that it still led after that, so that every later one knows.
+    private record Confirming(Logbook.Undone undone) implements Phase {}
+
+    private record Undoing(CompletableFuture<?> written) implements Phase {}
+
+    private sealed interface Way {}
+
+    private record Here(Resumption resumption) implements Way {}
+
+    private record Back(Logbook.Undone undone) implements Way {}
 
     private final CoordinatorContext context;
     private final Lookout lookout;
@@ -78,10 +99,13 @@ final class Acceptance {
     boolean advance() {
         switch (phase) {
             case Looking(var hasLooked)
-            when hasLooked.getAsBoolean() && lookout.hasRecordedAll() && isOpen() ->
-                phase = isLocal() ? new Emptying() : new Trying(remains());
+            when hasLooked.getAsBoolean()
+                    && lookout.hasRecordedAll()
+                    && isOpen()
+                    && lookout.lineage().isKnown()
+                    && !awaitsResize() -> phase = isLocal() ? new Emptying() : new Trying(remains());
             case Trying(Remains remains)
-            when workOut(logbook.open(), remains) != null -> {
+            when !awaitsResize() && workOut(logbook.open(), remains) != null -> {
                 leaps().forEach(leap -> lookout.onLoss(leap, logbook.acceptances()));
                 lookout.haltAll(number());
                 phase = new Emptying();
@@ -95,10 +119,25 @@ final class Acceptance {
                         : new Locating(logbook.open(), remains());
             }
             case Locating(var losses, Remains remains)
-            when empty() -> {
-                Logbook.Accepted accepted = logbook.begun() == null ? waive(losses, remains) : resume(losses, remains);
+            when empty() && logbook.begun() == null -> {
+                Logbook.Accepted accepted = waive(losses, remains);
                 phase = accepted == null ? phase : new Resuming(accepted);
             }
+            case Locating(var losses, Remains remains)
+            when empty() ->
+                phase = switch (workOut(losses, remains)) {
+                    case null -> phase;
+                    case Here(Resumption resumption) -> new Resuming(resume(losses, resumption));
+                    case Back(var undone) -> leave(undone);
+                };
+            case Leaving(var undone, var written)
+            when written.isDone() -> {
+                context.ledger().decide(new ClusterRecord.StoreHeld());
+                phase = new Confirming(undone);
+            }
+            case Confirming(var undone)
+            when !context.ledger().hasUnread(ClusterRecord.StoreHeld.class) ->
+                phase = new Undoing(context.logbook().ofLayout(undone.to()).write(undone));
             case Resuming(var accepted)
             when lookout.halted().stream().allMatch(Lane::isQuiet)
                     && !context.ledger().hasUnread(ClusterRecord.Upgraded.class) -> {
@@ -112,9 +151,53 @@ final class Acceptance {
                 lookout.onAccepted(accepted);
                 return true;
             }
-            case Looking _, Trying _, Emptying _, Fencing _, Locating _, Resuming _, Recording _ -> {}
+            case Looking _,
+                    Trying _,
+                    Emptying _,
+                    Fencing _,
+                    Locating _,
+                    Resuming _,
+                    Recording _,
+                    Leaving _,
+                    Confirming _,
+                    Undoing _ -> {}
         }
         return false;
+    }
+
+    /// Whether the store has it that a former layout is the job again.
+    boolean hasHandedOver() {
+        return phase instanceof Undoing(var written) && written.isDone();
+    }
+
+    /// No takeover is decided while a lane is halted, and nothing is accepted in a layout that has had one.
+    private boolean awaitsResize() {
+        ResizeRun run = context.ledger().state().resize();
+        return context.ledger().hasUnread(ClusterRecord.ResizeChanged.class)
+                || (run != null && run.takeover() != null && !logbook.isUndone(run));
+    }
+
+    private Phase leave(Logbook.Undone undone) {
+        Logbook.Leaving leaving = new Logbook.Leaving(undone);
+        logbook.add(leaving);
+        return new Leaving(undone, context.logbook().write(leaving));
+    }
+
+    /// A successor's state rests on what is lost. The driver removes it once its resize has failed.
+    private void failResize() {
+        ResizeRun run = context.ledger().state().resize();
+        Logbook.Undone undone = logbook.undone();
+        if (undone != null && (run == null || logbook.isUndone(run))) {
+            run = ResizeRun.of(
+                    undone.through(), undone.sizes(), ResizeRun.State.FAILED, run == null ? 0 : run.lastPause());
+            context.ledger()
+                    .decide(new ClusterRecord.ResizeChanged(
+                            run.in(ResizeRun.State.FAILED, "it was undone after a loss in Kafka")));
+        } else if (run != null && run.state() != ResizeRun.State.FAILED) {
+            context.ledger()
+                    .decide(new ClusterRecord.ResizeChanged(
+                            run.in(ResizeRun.State.FAILED, "a loss has been accepted")));
+        }
     }
 
     private Remains remains() {
@@ -147,7 +230,9 @@ final class Acceptance {
                 sightings(losses),
                 known + 1 < number(),
                 Math.max(
-                        context.layout().spec().startMs() + 1,
+                        context.layout().spec().resizing() == null
+                                ? context.layout().spec().startMs() + 1
+                                : 0,
                         Growth.stopMs(
                                 losses,
                                 logbook.stopMs(),
@@ -169,14 +254,45 @@ final class Acceptance {
                         .reduce(lookout.nextAcceptance(), Math::max);
     }
 
-    private @Nullable Resumption workOut(List<Logbook.Found> losses, Remains remains) {
+    /// Gives null until the logs have answered.
+    private @Nullable Way workOut(List<Logbook.Found> losses, Remains remains) {
         if (context.ledger().state().format() < Formats.FIFTH) {
             throw new CompletionException("first upgrade every node, since older ones could not go on", null);
         }
-        long presentMs = context.clock().wallMs();
-        List<JobVersion> upgrades = context.ledger().state().upgrades();
-        return remains.workOut(
-                left -> new Resumption(number(), recovery, damage(losses, left), left, lookout, upgrades, presentMs));
+        Logbook.Undone decided = logbook.leaving();
+        return decided != null ? new Back(decided) : remains.workOut(left -> choose(losses, left));
+    }
+
+    private Way choose(List<Logbook.Found> losses, Remains remains) {
+        Damage damage = damage(losses, remains);
+        Resumption own;
+        try {
+            own = new Resumption(
+                    number(),
+                    recovery,
+                    damage,
+                    remains,
+                    lookout,
+                    context.ledger().state().upgrades(),
+                    context.clock().wallMs());
+        } catch (CompletionException e) {
+            if (e.getCause() != null) {
+                throw e;
+            }
+            return wayBack(losses, damage, remains).orElseThrow(() -> e);
+        }
+        return own.isWhole() ? new Here(own) : wayBack(losses, damage, remains).orElse(new Here(own));
+    }
+
+    /// A divergence names bins and offsets that only this layout has.
+    private Optional<Way> wayBack(List<Logbook.Found> losses, Damage damage, Remains remains) {
+        if (!(recovery instanceof Recovery.GoBack) || damage.hasDivergence() || !remains.isCertain()) {
+            return Optional.empty();
+        }
+        List<JobVersion> upgrades = Collections.max(
+                List.of(context.ledger().state().upgrades(), logbook.upgrades()), Comparator.comparingInt(List::size));
+        return Optional.ofNullable(lookout.lineage().wayBack(number(), losses, damage, upgrades, remains))
+                .map(Back::new);
     }
 
     /// Returns whether all writers of the halted lanes have been evicted and fenced.
@@ -205,12 +321,8 @@ final class Acceptance {
         return markers;
     }
 
-    /// Gives null until the logs have answered.
-    private Logbook.@Nullable Accepted resume(List<Logbook.Found> losses, Remains remains) {
-        Resumption resumption = workOut(losses, remains);
-        if (resumption == null) {
-            return null;
-        }
+    private Logbook.Accepted resume(List<Logbook.Found> losses, Resumption resumption) {
+        failResize();
         logbook.upgrades().stream()
                 .skip(context.ledger().state().upgrades().size())
                 .forEach(version -> context.ledger().decide(new ClusterRecord.Upgraded(version)));
@@ -229,6 +341,7 @@ final class Acceptance {
                 == null) {
             return null;
         }
+        failResize();
         for (Lane lane : lanes) {
             lane.resume(
                     lane.ledger().footing(),
@@ -260,7 +373,9 @@ final class Acceptance {
             case Trying(Remains remains) -> remains.close();
             case Locating locating -> locating.remains().close();
             case Recording recording -> recording.written().cancel(false);
-            case Looking _, Emptying _, Fencing _, Resuming _ -> {}
+            case Leaving leaving -> leaving.written().cancel(false);
+            case Undoing(var written) -> written.cancel(false);
+            case Looking _, Emptying _, Fencing _, Resuming _, Confirming _ -> {}
         }
     }
 }

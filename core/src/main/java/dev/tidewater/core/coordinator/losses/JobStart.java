@@ -11,6 +11,7 @@ import dev.tidewater.core.logbook.Seal;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.resize.Predecessor;
 import dev.tidewater.core.resize.Resizing;
 import dev.tidewater.core.resize.Takeover;
 import dev.tidewater.core.state.CheckpointId;
@@ -22,6 +23,12 @@ import java.util.stream.Stream;
 /// The job's start, as a place to go back to.
 final class JobStart {
     private JobStart() {}
+
+    /// It precedes all of a layout's points, and follows the acceptances of the former ones.
+    static PointId idOf(Layout layout) {
+        Predecessor former = Resizing.predecessorIn(layout.spec());
+        return new PointId(former == null ? 0 : former.acceptances(), 0, 0);
+    }
 
     /// Empty if the job's state does not follow from its input alone.
     static Optional<RestorePoint> asPoint(Layout layout, List<Lane> lanes) {
@@ -81,7 +88,7 @@ final class JobStart {
                                 .map(sink -> new Seal.End(sink, layout.spec().startOffset(sink)))))
                 .distinct()
                 .toList();
-        Seal seal = new Seal(new PointId(0, 0, 0), Outcome.JOBS_START, 0, ends, landmarks);
+        Seal seal = new Seal(idOf(layout), Outcome.JOBS_START, 0, ends, landmarks);
         return new RestorePoint(
                 seal, RestorePoints.byStage(layout, lanes, lane -> lane.ledger().firstFooting()), null);
     }

@@ -49,6 +49,7 @@ final class Lookout {
     private final PartitionWatches watches;
     private final LogbookPages pages;
     private final RestorePoints points;
+    private final Lineage lineage;
     private final StoreHold hold;
     private final AddedLanes added;
     private final Every turns;
@@ -92,6 +93,7 @@ final class Lookout {
         this.turns = new Every(turnMs);
         this.points = new RestorePoints(context, lanes, logbook, stored, watches, turnMs * lanes.size());
         this.hold = new StoreHold(context, logbook, this::onLoss, () -> writeClusterPage(false));
+        this.lineage = new Lineage(context, logbook);
         this.added = new AddedLanes(context, lanes);
         this.held = new LinkedHashSet<>(lanes);
         List<Sighting> expected = logbook.expected();
@@ -102,6 +104,10 @@ final class Lookout {
 
     Logbook logbook() {
         return logbook;
+    }
+
+    Lineage lineage() {
+        return lineage;
     }
 
     RestorePoints points() {
@@ -203,10 +209,14 @@ final class Lookout {
             return hasEnded;
         });
         pages.advance();
+        if (hasTakenOver()) {
+            lineage.read();
+        }
         if (held.isEmpty()) {
             hasLookedAtAll = true;
             if (hasTakenOver() && logbook.stopMs() == Long.MAX_VALUE) {
                 points.advance();
+                lineage.review();
             }
         } else {
             points.abandon();
@@ -394,5 +404,6 @@ final class Lookout {
         hold.close();
         pages.close();
         points.close();
+        lineage.close();
     }
 }

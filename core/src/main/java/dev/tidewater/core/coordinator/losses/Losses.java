@@ -8,19 +8,23 @@ import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.lanes.ParkedBins;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.runtime.Every;
-import dev.tidewater.core.coordinator.view.OutputCount;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Loss;
 import dev.tidewater.core.logbook.Outcome;
+import dev.tidewater.core.logbook.OutputCount;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.message.CoordinatorMessage.LossNotice;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.resize.ResizeRun;
+import dev.tidewater.core.resize.Successor;
+import dev.tidewater.core.resize.Takeover;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -44,6 +48,8 @@ public final class Losses {
             "the job has stopped at a final savepoint, and could repeat a successor's output if it went on;"
                     + " if no job has been or will be started from that savepoint, delete logbook/stopped.1 in the store, and restart the coordinators";
 
+    private static final String UNDONE = "the job is going back to its layout from before a resize; try again shortly";
+
     private record Command(Acceptance acceptance, CompletableFuture<List<Loss>> answer) {}
 
     private final CoordinatorContext context;
@@ -58,6 +64,8 @@ public final class Losses {
     private @Nullable Lookout lookout;
     private @Nullable Command command;
     private @Nullable CompletableFuture<?> stopWritten;
+    private CompletableFuture<?> numberWritten = CompletableFuture.allOf();
+    private boolean isUndone;
 
     /// @param onHoldChanged told of each lane that is halted, or in which decisions may be made from now on
     public Losses(CoordinatorContext context, List<Lane> lanes, Consumer<Lane> onHoldChanged, Runnable onAccepted) {
@@ -101,6 +109,14 @@ public final class Losses {
 
     private boolean isOver(Command running) {
         try {
+            isUndone = running.acceptance().hasHandedOver();
+            if (isUndone || ready().logbook().stopped() != null) {
+                running.acceptance().close();
+                running.answer()
+                        .completeExceptionally(new RefusedException(
+                                RefusedException.Kind.NOT_LEADER, isUndone ? UNDONE : whyStopped()));
+                return true;
+            }
             if (!running.acceptance().advance()) {
                 return false;
             }
@@ -196,7 +212,13 @@ public final class Losses {
         if (ready().logbook().open().isEmpty()) {
             demandFirstLook();
         }
-        return OutputCounts.of(context.layout(), lanes, ready().logbook());
+        List<OutputCount> own = OutputCounts.of(context.layout(), lanes, ready().logbook());
+        List<OutputCount> others = ready().lineage().counts();
+        if (others == null) {
+            throw new RefusedException(
+                    RefusedException.Kind.NOT_LEADER, "the store has not given the counts from before the last resize");
+        }
+        return Stream.concat(others.stream(), own.stream()).toList();
     }
 
     /// Comes before any answer that no loss is open.
@@ -288,6 +310,9 @@ public final class Losses {
 
     /// Answers with every loss that there has been.
     public CompletableFuture<List<Loss>> accept(Recovery recovery) {
+        if (isUndone) {
+            throw new RefusedException(RefusedException.Kind.NOT_LEADER, UNDONE);
+        }
         if (ready().logbook().stopped() != null) {
             throw new RefusedException(RefusedException.Kind.INVALID, whyStopped());
         }
@@ -322,6 +347,63 @@ public final class Losses {
     /// See [Logbook#expected]. It must not be called while any lane is held.
     public List<Sighting> expected() {
         return ready().logbook().expected();
+    }
+
+    /// The same for a takeover that has been decided. A new leader may have to wait for the final counts, unless a loss
+    /// keeps them from coming.
+    public boolean recordTakeover(ResizeRun run) {
+        if (lookout == null || lookout.logbook().isUndone(run)) {
+            return false;
+        }
+        if (lookout.logbook().stopped() != null) {
+            return stopWritten == null || stopWritten.isDone();
+        }
+        if (!lookout.lineage().isKnown()
+                || lanes.stream()
+                        .anyMatch(lane -> !lane.isOpen()
+                                || (lane.ledger().lacksFinalCounts() && lane.hold() != Lane.Hold.HALTED))) {
+            return false;
+        }
+        JobSpec spec = context.layout().spec();
+        Takeover own = lanes.getFirst().ledger().takeover();
+        Logbook.Estate estate = new Logbook.Estate(
+                own == null ? spec : Successor.takingOver(spec, own),
+                Stream.concat(
+                                Stream.ofNullable(lookout.lineage().counts()).flatMap(List::stream),
+                                OutputCounts.finalOf(context.layout(), lanes))
+                        .toList());
+        return recordStop(new Logbook.Stopped(
+                requireNonNull(run.pause()).wallMs(),
+                run,
+                context.ledger().state().format() >= Formats.SIXTH ? estate : null));
+    }
+
+    /// Has the store note that a resize has an incarnation, and returns whether that is durable.
+    public boolean recordIncarnation(int incarnation) {
+        if (lookout == null) {
+            return false;
+        }
+        if (lookout.logbook().lastIncarnation() < incarnation
+                && context.ledger().state().format() >= Formats.SIXTH) {
+            Logbook.Numbered entry = new Logbook.Numbered(incarnation);
+            lookout.logbook().add(entry);
+            numberWritten = context.logbook().write(entry);
+        }
+        return numberWritten.isDone();
+    }
+
+    /// See [Logbook#lastIncarnation].
+    public int lastIncarnation() {
+        return ready().logbook().lastIncarnation();
+    }
+
+    public List<Logbook.Accepted> accepted() {
+        return ready().logbook().accepted();
+    }
+
+    /// Whether the driver has to make a former layout the job again.
+    public boolean isUndone() {
+        return isUndone;
     }
 
     /// Whether the store may know of such a stop, and the cluster's ledger not.
@@ -367,7 +449,8 @@ public final class Losses {
                         Stream.of(whyStopped()).filter(_ -> mayHaveLostStop()),
                         Stream.of(
                                         "an acceptance was cut short, so all bins have stopped; give `tidewater accept-loss --yes` with the same options to end it")
-                                .filter(_ -> hasBegun() && command == null),
+                                .filter(_ -> hasBegun() && command == null && !isUndone),
+                        Stream.of(UNDONE).filter(_ -> isUndone),
                         lookout.logbook().open().stream()
                                 .map(found -> found.lost().lossText()
                                         + ", so the bins that use it have stopped; see `tidewater accept-loss`"),
@@ -380,6 +463,7 @@ public final class Losses {
 
     public void close() {
         entries.cancel(false);
+        numberWritten.cancel(false);
         if (stopWritten != null) {
             stopWritten.cancel(false);
         }

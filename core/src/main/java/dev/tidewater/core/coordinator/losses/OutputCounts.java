@@ -2,16 +2,18 @@ package dev.tidewater.core.coordinator.losses;
 
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.lanes.Lane;
-import dev.tidewater.core.coordinator.view.OutputCount;
 import dev.tidewater.core.ledger.Mark;
 import dev.tidewater.core.ledger.Marks;
 import dev.tidewater.core.ledger.OutputStart;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.logbook.OutputCount;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /// Reads the [OutputCount]s from the lanes' marks.
 final class OutputCounts {
@@ -36,6 +38,40 @@ final class OutputCounts {
                 .filter(lane -> layout.stage(lane.id().stage()).kind() != Stage.Kind.BRIDGE)
                 .flatMap(lane -> of(layout, lane).stream())
                 .toList();
+    }
+
+    /// Those of a layout that has been undone.
+    static List<OutputCount> noneOf(Layout layout) {
+        List<OutputCount> counts = new ArrayList<>();
+        int incarnation = layout.spec().incarnation();
+        for (LaneId lane : layout.lanes()) {
+            Stage stage = layout.stage(lane.stage());
+            for (Partition sink : stage.sinks(lane.index())) {
+                for (int bin = 0; stage.kind() != Stage.Kind.BRIDGE && bin < stage.binsPerLane(); bin++) {
+                    counts.add(new OutputCount(
+                            sink.topic(),
+                            sink.index(),
+                            incarnation,
+                            stage.index(),
+                            stage.binNumber(lane.index(), bin),
+                            0,
+                            OutputCount.FOR_GOOD,
+                            0,
+                            0));
+                }
+            }
+        }
+        return counts;
+    }
+
+    /// Those of the lanes that have stopped, and whose ledgers show it.
+    static Stream<OutputCount> finalOf(Layout layout, List<Lane> lanes) {
+        return lanes.stream()
+                .filter(lane -> lane.ledger().rewinds().lastRollback() != null
+                        && lane.ledger().saving() != null
+                        && !lane.ledger().lacksFinalCounts())
+                .flatMap(lane -> of(layout, lane).stream())
+                .map(OutputCount::forGood);
     }
 
     private static List<OutputCount> of(Layout layout, Lane lane) {

@@ -39,7 +39,7 @@ record PointBasis(RestorePoint point, Damage damage, Remains remains) implements
         all.forEach(basis -> basis.holds(basis::isFirstLost));
         Predicate<PointBasis> hasWholeInput = basis -> basis.isWholeIn(isInput);
         return all.stream()
-                .filter(basis -> basis.isWholeIn(_ -> true) && basis.hasFiles())
+                .filter(basis -> basis.isWhole() && basis.hasFiles())
                 .findFirst()
                 .or(() -> all.reversed().stream()
                         .filter(hasWholeInput.and(PointBasis::hasFiles))
@@ -83,6 +83,10 @@ record PointBasis(RestorePoint point, Damage damage, Remains remains) implements
         return damage.stops()
                 ? new Rollback.Stop(damage.stopMs(), point.footing(lane).bridged(), keepOffset(inputOf(lane)))
                 : null;
+    }
+
+    boolean isWhole() {
+        return isWholeIn(_ -> true);
     }
 
     /// It asks about the partitions with known losses first, which rule out most points.
@@ -135,7 +139,7 @@ record PointBasis(RestorePoint point, Damage damage, Remains remains) implements
     }
 
     Stream<LaneId> readLanes() {
-        return damage.layout().lanes().stream().filter(lane -> stageOf(lane).kind() != Stage.Kind.BRIDGE);
+        return point.lanes().stream().filter(lane -> stageOf(lane).kind() != Stage.Kind.BRIDGE);
     }
 
     /// A lane that a resize has added may begin in another's partition.

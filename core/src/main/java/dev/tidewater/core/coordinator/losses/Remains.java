@@ -6,6 +6,7 @@ import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
+import dev.tidewater.core.logbook.LogbookStore;
 import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.logbook.RestorePoint;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class Remains {
     private final Log log;
     private final RestorePoints points;
+    private final Map<List<List<Footing>>, LogbookStore> stores = new HashMap<>();
     private final Map<Sighting, CompletableFuture<Boolean>> areLost = new HashMap<>();
     private final Map<Partition, CompletableFuture<Long>> ends = new HashMap<>();
     private final Map<Partition, Map<Long, CompletableFuture<Optional<Landmark>>>> batches = new HashMap<>();
@@ -77,8 +79,14 @@ final class Remains {
                 .isPresent();
     }
 
+    /// Says where the files of another layout's points are.
+    void findFilesIn(LogbookStore store, List<RestorePoint> others) {
+        others.forEach(point -> stores.put(point.footings(), store));
+    }
+
     boolean hasFiles(RestorePoint point) {
-        return answer(files.computeIfAbsent(point.footings(), _ -> points.hasFiles(point)), true);
+        LogbookStore other = stores.get(point.footings());
+        return answer(files.computeIfAbsent(point.footings(), _ -> points.hasFiles(point, other)), true);
     }
 
     int partitions(String topic) {

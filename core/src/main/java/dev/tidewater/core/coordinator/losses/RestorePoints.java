@@ -1,5 +1,7 @@
 package dev.tidewater.core.coordinator.losses;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.retention.PointCatalog;
@@ -9,6 +11,7 @@ import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.logbook.LogbookStore;
 import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.logbook.PointId;
 import dev.tidewater.core.logbook.RestorePoint;
@@ -139,8 +142,12 @@ final class RestorePoints {
 
     /// It reads them itself, since no lane is swept while a loss halts it. That can take long, so the answer stands
     /// until [#forgetReadings].
-    CompletableFuture<Boolean> hasFiles(RestorePoint point) {
-        return readings.computeIfAbsent(point.footings(), _ -> context.logbook().hasFiles(point));
+    ///
+    /// @param other null unless it is another layout's
+    CompletableFuture<Boolean> hasFiles(RestorePoint point, @Nullable LogbookStore other) {
+        return readings.computeIfAbsent(
+                point.footings(),
+                _ -> requireNonNullElse(other, context.logbook()).hasFiles(point));
     }
 
     void forgetReadings() {

@@ -17,6 +17,7 @@ import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.resize.Sizes;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -280,6 +281,11 @@ final class Resumption {
                         start.unexpiredFrom()));
     }
 
+    /// Whether it goes back to a point from before all that any sink has lost.
+    boolean isWhole() {
+        return basis instanceof PointBasis back && back.isWhole();
+    }
+
     /// Null if state is kept, which no earlier point leads to.
     @Nullable
     RestorePoint point() {
@@ -302,6 +308,7 @@ final class Resumption {
                 .filter(sent -> sent.offsets().count() > 0)
                 .toList();
         RestorePoint point = point();
+        Logbook.Undone undone = logbook.undone();
         return new Outcome(
                 point == null ? null : point.takenMs(),
                 records,
@@ -309,6 +316,9 @@ final class Resumption {
                 List.copyOf(expired),
                 basis.givenUp(),
                 basis.unreplaced(),
-                damage.stops() ? damage.stopMs() : null);
+                damage.stops() ? damage.stopMs() : null,
+                undone != null && undone.number() == number
+                        ? Sizes.of(damage.layout().spec())
+                        : null);
     }
 }

@@ -2,7 +2,6 @@ package dev.tidewater.core.coordinator.resizing;
 
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.ledger.LedgerRecord;
-import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.ledger.Saving;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
@@ -49,7 +48,9 @@ record PausingLanes(List<Lane> lanes) {
                                         && saving.unsaved().isEmpty())
                                 .count()
                         == lanes.size()
-                && lanes.stream().allMatch(lane -> lane.hold() == Lane.Hold.NONE);
+                && lanes.stream()
+                        .allMatch(lane ->
+                                lane.hold() == Lane.Hold.NONE && !lane.ledger().lacksFinalCounts());
     }
 
     /// The first that has not reached a pause.
@@ -73,10 +74,8 @@ record PausingLanes(List<Lane> lanes) {
 
     /// Why the state may no longer follow from a savepoint and the lanes' records alone.
     Optional<String> whyApartSince(long savedMs) {
-        if (lanes.stream()
-                .anyMatch(lane -> lane.hold() == Lane.Hold.HALTED
-                        || !lane.ledger().rewinds().equals(Rewinds.NONE))) {
-            return Optional.of("Kafka has lost records");
+        if (lanes.stream().anyMatch(lane -> lane.hold() == Lane.Hold.HALTED)) {
+            return Optional.of("Kafka has lost records, or a source has gained partitions");
         }
         return lanes.stream()
                 .flatMap(lane -> lane.ledger().rejections().kept().stream())

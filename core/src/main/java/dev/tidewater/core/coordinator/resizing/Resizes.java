@@ -1,9 +1,9 @@
 package dev.tidewater.core.coordinator.resizing;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNullElseGet;
 
+import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.coordinator.cluster.ClusterLedger;
 import dev.tidewater.core.coordinator.cluster.ClusterRecord;
@@ -13,6 +13,7 @@ import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.load.Delays;
 import dev.tidewater.core.coordinator.losses.Losses;
 import dev.tidewater.core.coordinator.savepoints.Savepoints;
+import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.Channel;
@@ -25,6 +26,7 @@ import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.model.TopicNames;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.resize.Pause;
+import dev.tidewater.core.resize.Predecessor;
 import dev.tidewater.core.resize.ResizeBoard;
 import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.core.resize.ResizeRun.State;
@@ -36,6 +38,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -126,7 +129,8 @@ public final class Resizes {
         sizes.whyNotAfter(present).or(this::obstacle).ifPresent(why -> {
             throw refused(why);
         });
-        int incarnation = TopicNames.freeIncarnation(layout.graph().name(), last.incarnation(), taken);
+        int incarnation = TopicNames.freeIncarnation(
+                layout.graph().name(), Math.max(last.incarnation(), losses.lastIncarnation()), taken);
         return record(ResizeRun.of(incarnation, sizes, State.SAVING, last.lastPause()));
     }
 
@@ -135,8 +139,8 @@ public final class Resizes {
         if (layout.spec().format() == Formats.FIRST) {
             return Optional.of("the job was created by Tidewater 0.1.0" + instead);
         }
-        if (!ledger.state().acceptances().isEmpty()) {
-            return Optional.of("the job has accepted a loss" + instead);
+        if (!ledger.state().acceptances().isEmpty() && !hasSixthRules()) {
+            return Optional.of("the job has accepted a loss; first upgrade every node");
         }
         if (ledger.hasUnread(ClusterRecord.Upgraded.class)
                 || JobVersion.newestOf(ledger.state().upgrades()).fromMs()
@@ -157,6 +161,34 @@ public final class Resizes {
                         "plan %d is scheduled, and would not fit the new bins; cancel it, or resize the job after it"
                                 .formatted(stored.id()))
                 .findFirst();
+    }
+
+    private boolean hasSixthRules() {
+        return JobVersion.newestOf(ledger.state().upgrades()).rulesIn(layout.spec()) >= Rules.SIXTH;
+    }
+
+    /// For the driver, as it divides the state. Any acceptance since the savepoint has failed the resize.
+    public Bequest bequest() {
+        if (!all.stream().allMatch(Lane::isOpen)) {
+            throw new RefusedException(
+                    RefusedException.Kind.NOT_LEADER, "the leader has not read every ledger yet; try again shortly");
+        }
+        SortedMap<LaneId, Rewinds> rewinds = new TreeMap<>();
+        all.forEach(lane -> rewinds.put(lane.id(), lane.ledger().rewinds()));
+        List<Logbook.Accepted> accepted = losses.accepted();
+        return new Bequest(
+                hasSixthRules()
+                        ? Predecessor.of(
+                                layout.spec().incarnation(),
+                                accepted.isEmpty() ? 0 : accepted.getLast().number(),
+                                rewinds)
+                        : null,
+                accepted);
+    }
+
+    /// See [Losses#isUndone].
+    public boolean isUndone() {
+        return losses.isUndone();
     }
 
     /// Gives up the resize under way. The job goes on as it was.
@@ -206,9 +238,7 @@ public final class Resizes {
     public Optional<ResizeRun> recorded() {
         return Optional.ofNullable(ledger.state().resize())
                 .filter(_ -> isRecorded() && !losses.mayHaveLostStop())
-                .filter(run -> run.state() != State.DECIDED
-                        || losses.recordStop(
-                                new Logbook.Stopped(requireNonNull(run.pause()).wallMs(), run)));
+                .filter(run -> run.state() != State.DECIDED || losses.recordTakeover(run));
     }
 
     /// Any `failure` is in words for an operator.
@@ -289,7 +319,11 @@ public final class Resizes {
         lanes.order(pause == null || pause.isRehearsal() ? null : pause, run.lastPause());
         context.board().resize.setRehearsal(pause != null && pause.isRehearsal() ? pause : null);
         switch (run.state()) {
-            case SAVING -> save(run);
+            case SAVING -> {
+                if (losses.recordIncarnation(run.incarnation())) {
+                    save(run);
+                }
+            }
             case FOLLOWING -> follow(run, exchange(run));
             case FAILED -> savepoints.abandon(run.url());
             case DIVIDING, DECIDED, DONE -> {}

@@ -52,6 +52,7 @@ public final class PointCatalog {
     private final NavigableMap<PointId, Seal> seals = new TreeMap<>();
 
     private long term;
+    private @Nullable FormerNeeds formerNeeds;
     /// What makes a [Seal#ledMs] of this clock's time.
     private long ledOffsetMs;
     /// When the newest point was first known to be in the store, or `Long.MAX_VALUE` while it is on its way.
@@ -75,6 +76,15 @@ public final class PointCatalog {
     /// A later term may have points that this one does not know.
     public long term() {
         return term;
+    }
+
+    /// Null until a leader has read the former layouts' logbooks.
+    public @Nullable FormerNeeds formerNeeds() {
+        return formerNeeds;
+    }
+
+    public void setFormerNeeds(@Nullable FormerNeeds needs) {
+        formerNeeds = needs;
     }
 
     /// Starts a term with what the store has.

@@ -41,6 +41,9 @@ public final class Marker {
     /// With fewer, it waits for up to so many intervals.
     private static final int MOST_STRETCH = 5;
 
+    /// The time between marks while a resize may be waiting for them.
+    private static final long FINAL_MS = 20;
+
     private sealed interface Phase {}
 
     private record Resting(long untilMs) implements Phase {}
@@ -64,8 +67,8 @@ public final class Marker {
     private long markedMs;
     /// When it last asked for the sinks' ends.
     private long lookedMs;
-    /// Whether bins with a follower have been captured since it last counted.
-    private boolean followsCapture;
+    /// Whether bins with a follower have been captured since it last counted, or bins have stopped.
+    private boolean isUrgent;
     /// Where the next turn begins.
     private int nextBin;
 
@@ -103,20 +106,29 @@ public final class Marker {
 
     /// Has a mark follow a checkpoint's capture, so that it is usually in the ledger first.
     void onCaptured(List<Holding> holdings) {
-        followsCapture |= isMarked(stage, ledger) && holdings.stream().anyMatch(this::isFollowed);
+        isUrgent |= isMarked(stage, ledger) && holdings.stream().anyMatch(this::isFollowed);
+    }
+
+    private boolean owesFinalCounts(long nowMs) {
+        return phase instanceof Resting
+                && nowMs - Math.max(lookedMs, markedMs) >= FINAL_MS
+                && cursors.all().stream()
+                        .anyMatch(cursor ->
+                                cursor.hasStopped() && cursor.sending().stream().anyMatch(ledger::lacksFinalCount));
     }
 
     public void advance(long nowMs) {
+        isUrgent |= ledger.saving() != null && ledger.rewinds().lastRollback() != null && owesFinalCounts(nowMs);
         switch (phase) {
             case Resting(long untilMs)
-            when nowMs >= untilMs || followsCapture ->
-                phase = (isMarked(stage, ledger) || isOnlyCounted()) && (followsCapture || isWorthwhile(nowMs))
+            when nowMs >= untilMs || isUrgent ->
+                phase = (isMarked(stage, ledger) || isOnlyCounted()) && (isUrgent || isWorthwhile(nowMs))
                         ? locate(nowMs)
                         : rest(nowMs);
             case Locating(var sinkEnds)
             when sinkEnds.isDone() -> {
                 phase = sinkEnds.isCompletedExceptionally() ? rest(nowMs) : count(sinkEnds.resultNow(), nowMs);
-                followsCapture = false;
+                isUrgent = false;
             }
             case Sending(var records, AckBarrier sent)
             when sent.hasPassed() -> {
@@ -233,7 +245,7 @@ public final class Marker {
 
     private Phase count(List<Long> sinkEnds, long nowMs) {
         updateUnmarked();
-        if (followsCapture || !sinkEnds.equals(lastSinkEnds)) {
+        if (isUrgent || !sinkEnds.equals(lastSinkEnds)) {
             lastSinkEnds = sinkEnds;
             unmarked.addAll();
         }
@@ -241,7 +253,7 @@ public final class Marker {
         List<Holding> unchanged = new ArrayList<>();
         for (Cursor cursor : cursors.all()) {
             List<Holding> holdings = turnOf(cursor);
-            if (holdings.stream().anyMatch(holding -> followsCapture || hasNews(cursor, holding, sinkEnds))) {
+            if (holdings.stream().anyMatch(holding -> isUrgent || hasNews(cursor, holding, sinkEnds))) {
                 holdings.forEach(holding -> ownershipOf(holding).onMarked(binOf(holding)));
                 Mark mark = Mark.of(
                         BinSet.of(holdings.stream().mapToInt(holding -> holding.number)),

@@ -8,8 +8,8 @@ import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerReader;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.OutgrownException;
+import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.Sighting;
-import dev.tidewater.core.log.TrimmedException;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
@@ -155,7 +155,7 @@ public final class LaneWorker implements AutoCloseable {
 
     /// Reads the ledger, and submits its loads, scans and cursors. Returns whether it got anywhere.
     ///
-    /// @throws TrimmedException if records of the ledger that it had to act on are gone
+    /// @throws LogGapException if the ledger is gone, or records of it that it had to act on
     public boolean doWork() {
         boolean worked = readLedger();
         runner.setFormat(ledger.format());
@@ -453,7 +453,7 @@ public final class LaneWorker implements AutoCloseable {
             while (ledgerReader.next() != null) {
                 // It acts on no more records, but may send its last output only while it knows of no eviction.
             }
-        } catch (TrimmedException | OutgrownException _) {
+        } catch (LogGapException | OutgrownException _) {
             return true;
         }
         if (isEvicted() || ledger.format() == Formats.FIRST) {

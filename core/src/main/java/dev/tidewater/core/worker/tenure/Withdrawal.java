@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /// Takes some bins' keys in a compacted sink back to where those bins will go on sending. Otherwise an abandoned
@@ -48,6 +49,7 @@ final class Withdrawal implements AutoCloseable {
     private final Log log;
     private final Partition sink;
     private final OutputStart own;
+    private final IntUnaryOperator binOfHash;
     private final long doubtedFrom;
     private final Map<Integer, OutputPosition> nexts;
     private final IntPredicate maySend;
@@ -60,6 +62,7 @@ final class Withdrawal implements AutoCloseable {
     private long bytes;
     private long appended;
 
+    /// @param binOfHash gives the number in the stage of a key's bin, for the records of an undone layout
     /// @param nexts by their numbers in the stage, the position of each bin's next output
     /// @param maySend whether such a bin still waits for this
     /// @param mostBytes beyond this much memory, it takes half of the keys at a time
@@ -67,6 +70,7 @@ final class Withdrawal implements AutoCloseable {
             Log log,
             Partition sink,
             OutputStart own,
+            IntUnaryOperator binOfHash,
             long doubtedFrom,
             Map<Integer, OutputPosition> nexts,
             IntPredicate maySend,
@@ -74,6 +78,7 @@ final class Withdrawal implements AutoCloseable {
         this.log = log;
         this.sink = sink;
         this.own = own;
+        this.binOfHash = binOfHash;
         this.doubtedFrom = doubtedFrom;
         this.nexts = nexts;
         this.maySend = maySend;
@@ -144,13 +149,20 @@ final class Withdrawal implements AutoCloseable {
     private void note(LogRecord record) {
         OutputPosition output = OutputPosition.of(record);
         OutputPosition at = output != null ? output : OutputPosition.restoredBy(record);
-        OutputPosition next = at == null || !own.includes(record.offset(), at) ? null : nexts.get(at.bin());
-        // What was restored is the key's value just before the ordinal that it names.
-        boolean counts = at == null || next == null || at.ordinal() < next.ordinal() + (output == null ? 1 : 0);
+        OutputPosition next = null;
+        boolean counts = true;
+        if (at != null && own.undoes(at)) {
+            next = nexts.get(binOfHash.applyAsInt(record.keyHash()));
+            counts = next == null;
+        } else if (at != null && own.includes(record.offset(), at)) {
+            next = nexts.get(at.bin());
+            // What was restored is the key's value just before the ordinal that it names.
+            counts = next == null || at.ordinal() < next.ordinal() + (output == null ? 1 : 0);
+        }
         ByteBuffer key = ByteBuffer.wrap(record.key().toArray());
         Former former = stale.get(key);
         if (!knowsKeys) {
-            set(key, counts ? null : new Former(requireNonNull(at).bin(), new Slice(), Slice.of(new byte[0])));
+            set(key, counts ? null : new Former(requireNonNull(next).bin(), new Slice(), Slice.of(new byte[0])));
         } else if (counts && former != null) {
             Slice value =
                     Slice.of(record.value().isNull() ? null : record.value().toArray());

@@ -176,6 +176,7 @@ final class Withdrawals implements AutoCloseable {
                 context.log(),
                 partition,
                 OutputStart.of(context.layout(), lane, ledger, sink),
+                hash -> stage.binNumber(stage.laneOf(hash), stage.binOf(hash)),
                 requireNonNull(ledger.rewinds().lastRollback())
                         .doubted()
                         .get(sink)

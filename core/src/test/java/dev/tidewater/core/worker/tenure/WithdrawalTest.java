@@ -51,7 +51,8 @@ class WithdrawalTest {
     private List<String> withdrawTo(long count, long bytes) {
         int before = topics.of(SINK).size();
         var nexts = Map.of(0, new OutputPosition(0, 0, 2, count, 0, 0));
-        try (Withdrawal withdrawal = new Withdrawal(log, SINK, new OutputStart(0, 1, 0), 1, nexts, _ -> true, bytes)) {
+        try (Withdrawal withdrawal =
+                new Withdrawal(log, SINK, new OutputStart(0, 1, 0), _ -> 0, 1, nexts, _ -> true, bytes)) {
             while (!withdrawal.isDone()) {
                 assertThat(withdrawal.advance(3)).isTrue();
             }

@@ -1,4 +1,4 @@
-package dev.tidewater.core.coordinator.view;
+package dev.tidewater.core.logbook;
 
 /// How many of a bin's records stand in a sink's partition, after an accepted loss. A record stands if it is the last
 /// one there with its incarnation, stage, bin and ordinal, and that ordinal is below the count.
@@ -16,4 +16,11 @@ public record OutputCount(
         long count,
         long reachedMs,
         long fromOffset,
-        long fromMs) {}
+        long fromMs) {
+    /// The `reachedMs` of a layout that has ended. It is the last time with a year of four digits.
+    public static final long FOR_GOOD = 253_402_300_799_999L;
+
+    public OutputCount forGood() {
+        return new OutputCount(topic, partition, incarnation, stage, bin, count, FOR_GOOD, fromOffset, fromMs);
+    }
+}
