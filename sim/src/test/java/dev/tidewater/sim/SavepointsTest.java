@@ -17,10 +17,12 @@ import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.world.Scheduler;
 import dev.tidewater.state.savepoint.Savepoint;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Tag;
@@ -206,5 +208,23 @@ class SavepointsTest {
         Simulation run = new Simulation(Scenario.draw(seed), null).withSavepoints();
         var _ = run.run();
         assertThat(run.savedItems()).isPositive();
+    }
+
+    @Test
+    void aScheduleGoesOnAfterTheClocksHaveLeaptAndComeBack() {
+        try (Scene scene = started()) {
+            long weekMs = Duration.ofDays(7).toMillis();
+            scene.await(scene.leader().savepoints().schedule("a", 10_000, 2)::isDone);
+            scene.pass(15);
+            scene.world.scheduler().stepWallClocks(weekMs);
+            scene.pass(12);
+            var _ = await(scene, State::isOver);
+            scene.world.scheduler().stepWallClocks(-weekMs);
+            scene.pass(15);
+
+            assertThat(Objects.requireNonNull(scene.leader().savepoints().view().schedule())
+                            .nextMs())
+                    .isLessThan(scene.world.scheduler().wallMs() + 11_000);
+        }
     }
 }

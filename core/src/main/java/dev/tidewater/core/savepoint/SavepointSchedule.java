@@ -1,5 +1,6 @@
 package dev.tidewater.core.savepoint;
 
+import dev.tidewater.core.log.AgreedClock;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -30,6 +31,15 @@ public record SavepointSchedule(String url, long everyMs, int keep, long nextMs)
         } catch (DateTimeParseException _) {
             return OptionalLong.empty();
         }
+    }
+
+    public boolean isDue(long wallMs) {
+        return wallMs >= nextMs || hasLeapt(wallMs);
+    }
+
+    /// A turn that is over one period away was set by clocks that were ahead.
+    public boolean hasLeapt(long wallMs) {
+        return nextMs - wallMs > everyMs + AgreedClock.TOLERANCE_MS;
     }
 
     /// The same, with all turns up to a time done. Those that were missed are not made up for.

@@ -287,7 +287,7 @@ public final class Savepoints {
             if (schedule != null
                     && stop == null
                     && book.stoppedMs() == 0
-                    && clock.wallMs() >= schedule.nextMs()
+                    && schedule.isDue(clock.wallMs())
                     && clock.nowMs() >= heldUntilMs) {
                 long id = nextId();
                 change(book.scheduled(schedule.after(clock.wallMs()))
@@ -297,6 +297,11 @@ public final class Savepoints {
             fail(run, requireNonNull(obstacle()));
         } else if (stop != null && !stop.allows(run.stops(), run.timeMs())) {
             fail(run, Outcome.adviceAt(stop.timeMs()));
+        } else if (run.state() == State.SAVING
+                && schedule != null
+                && book.isScheduled(run)
+                && schedule.hasLeapt(clock.wallMs())) {
+            fail(run, "the clocks were ahead when it began");
         } else if (backlogs != null) {
             awaitBridges(backlogs);
         } else if (locating != null) {
@@ -363,7 +368,8 @@ public final class Savepoints {
                 || (attempt.isPinned() && book.stoppedMs() == 0)
                 || attempt.number() == MOST_ATTEMPTS) {
             fail(run, failure.reason());
-        } else if (book.stoppedMs() == 0 || clock.wallMs() - attempt.order().id() >= NOTICE_MS << attempt.number()) {
+        } else if (book.stoppedMs() == 0
+                || Math.abs(clock.wallMs() - attempt.order().id()) >= NOTICE_MS << attempt.number()) {
             // A stopped job is cut again at once, so it first gives a damaged store time to be repaired.
             locating = lanes.locateBridges();
             change(book.with(run.in(State.SAVING, failure.reason())));
