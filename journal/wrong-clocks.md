@@ -110,6 +110,6 @@ more to find such a record. Bridges have rules of their own.
 A ruling's *error* is its stamp less the time that it names, if that is over five seconds either way. A stamp that it settles loses that error if the result is no later than the ruling, and:
 
 - for a clock that is ahead, if the result is not behind the lane's largest stamp;
-- for a clock that is behind, if the stamp is behind the lane's largest, or within 15 s of the ruling's own. An older one may be from before the clock fell behind.
+- for a clock that is behind, if the stamp is behind the lane's largest, or within 15 s of the ruling's own. An older one may be from before the clock fell behind. So is any that a stamp beyond the ruling's own follows, and it is left alone. Our first version lacked that, and moved the end of a rightly stamped backlog to the present.
 
 Each of these comparisons with the lane or the ruling allows five seconds.

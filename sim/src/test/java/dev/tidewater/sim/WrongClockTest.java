@@ -180,4 +180,19 @@ class WrongClockTest {
 
         assertAllCountedWithin(5_000 + 2 * GAP_MS);
     }
+
+    @Test
+    void aBacklogKeepsItsStampsFromBeforeItsBrokerFellBehind() {
+        scene.killAll();
+        scene.pass(10);
+        scene.sendFor(90);
+        scene.source.setClock(trueMs -> trueMs - 60_000);
+        scene.sendFor(10);
+        scene.startAll();
+        scene.sendFor(20);
+        scene.source.setClock(trueMs -> trueMs);
+        scene.sendFor(3);
+
+        assertAllCountedWithin(100);
+    }
 }

@@ -49,12 +49,15 @@ public final class LaneStamps {
 
     private final Search words;
     private final Search stamps;
+    private final Search peaks;
     /// Whether the last word on the stamping clock was that it is wrong.
     private boolean isClockWrong;
 
     /// @param words is asked only for records that have a word
     /// @param stamps is never asked for a record that it has once passed over
-    public LaneStamps(Search words, Search stamps) {
+    /// @param peaks likewise
+    public LaneStamps(Search words, Search stamps, Search peaks) {
+        this.peaks = peaks;
         this.words = words;
         this.stamps = stamps;
     }
@@ -84,14 +87,26 @@ public final class LaneStamps {
             return OptionalLong.empty();
         }
         Word word = Objects.requireNonNull(settler.word());
-        if (corrects && word instanceof Ruling) {
+        if (corrects && word instanceof Ruling ruled) {
             long errorMs = settler.errorMs();
             long trueMs = next.stampMs() - errorMs;
             boolean wasFast = errorMs > 0 && leapMs >= errorMs - LONGEST_LEAP_MS;
             boolean wasSlow = errorMs < 0 && (leapMs < -LONGEST_LEAP_MS || word.timeMs() - trueMs <= LATELY_MS);
             isClockWrong = true;
             if ((wasFast || wasSlow) && next.fits(word.timeMs() + errorMs)) {
-                return OptionalLong.of(Math.min(trueMs, word.timeMs()));
+                long correctedMs = Math.min(trueMs, word.timeMs());
+                if (wasFast || next.word() != null) {
+                    return OptionalLong.of(correctedMs);
+                }
+                // A later stamp beyond the ruling's own shows that the clock was still right here.
+                Predicate<Entry> isBeyond = later -> later.offset() >= ruled.beforeOffset();
+                return peaks
+                        .firstAfter(
+                                next.offset(),
+                                isBeyond.or(later -> later.isStampedByBroker() && !later.fits(settler.stampMs())))
+                        .stream()
+                        .mapToLong(later -> isBeyond.test(later) ? correctedMs : next.stampMs())
+                        .findFirst();
             }
         }
         if (next.fits(word.timeMs())) {

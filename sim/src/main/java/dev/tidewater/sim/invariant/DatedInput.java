@@ -21,7 +21,7 @@ final class DatedInput {
     private final Supplier<SourceLane> reference;
     private final Consumer<Stored> onDated;
     private final Queue<Stored> waiting = new ArrayDeque<>();
-    private final LaneStamps stamps = new LaneStamps(this::firstAfter, this::firstAfter);
+    private final LaneStamps stamps = new LaneStamps(this::firstAfter, this::firstAfter, this::firstAfter);
 
     /// @param reference has taken all that `onDated` has been given
     DatedInput(Signer signer, LaneId lane, Supplier<SourceLane> reference, Consumer<Stored> onDated) {

@@ -151,8 +151,9 @@ final class InputLaneCheck {
         Patience patience = new Patience(scope.patience());
         try (Logs.Cursor cursor = scope.logs().open(partition, next);
                 SearchAhead forWords = new SearchAhead(scope, partition, marks);
-                SearchAhead forStamps = new SearchAhead(scope, partition, marks)) {
-            LaneStamps stamps = new LaneStamps(forWords, forStamps);
+                SearchAhead forStamps = new SearchAhead(scope, partition, marks);
+                SearchAhead forPeaks = new SearchAhead(scope, partition, marks)) {
+            LaneStamps stamps = new LaneStamps(forWords, forStamps, forPeaks);
             while (next < scope.end(partition)) {
                 var records = cursor.poll(Patience.POLL);
                 long end = Math.max(next, scope.end(partition));

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /// If a lane has leapt all the same, an operator can put a [Rollback.Ceiling] on its records, which overrides all that.
 final class Stamps implements AutoCloseable {
     private static final long ASK_AGAIN_MS = 250;
-    private static final long UNKNOWN = Long.MIN_VALUE;
+    private static final long UNKNOWN = RuledRecords.UNKNOWN;
 
     /// A stamp that is older than a ruling's by more may be from before the broker's clock fell behind.
     private static final long SAME_CLOCK_MS = 15_000;
@@ -49,7 +49,8 @@ final class Stamps implements AutoCloseable {
     /// An open transaction must not hold up the records before it, so this one reads past those.
     private final ReadAhead forSettlers;
 
-    private final ReadAhead forSoundStamps;
+    private final RuledRecords forSoundStamps;
+    private final RuledRecords forLaterStamps;
     /// Those that `forSettlers` has passed, in their order.
     private final Deque<Settler> settlers = new ArrayDeque<>();
 
@@ -61,7 +62,6 @@ final class Stamps implements AutoCloseable {
     private long datedMs;
     private boolean areDistrusted;
     private boolean wasLastOld;
-    private Control.@Nullable Ruling searchedUnder;
     private long confirmedOffset = -1;
     private long askedBefore = Offsets.BEFORE_ALL;
     private long askedMs = Long.MIN_VALUE / 2;
@@ -73,7 +73,8 @@ final class Stamps implements AutoCloseable {
         this.areDistrusted = areDistrusted;
         this.partition = context.layout().stage(lane.stage()).partition(lane.index());
         this.forSettlers = new ReadAhead(context.log(), partition, Log.Isolation.REPLICATED, quantum);
-        this.forSoundStamps = new ReadAhead(context.log(), partition, Log.Isolation.COMMITTED, quantum);
+        this.forSoundStamps = new RuledRecords(context.log(), partition, quantum);
+        this.forLaterStamps = new RuledRecords(context.log(), partition, quantum);
     }
 
     /// Whether a broker has stamped the record, and not much later than a time that is known to have come.
@@ -108,6 +109,7 @@ final class Stamps implements AutoCloseable {
                 && (!record.key().isNull() || record.value().isNull());
         forSettlers.closeIfAtOrBefore(record.offset() + 1);
         forSoundStamps.close();
+        forLaterStamps.close();
         return true;
     }
 
@@ -169,7 +171,7 @@ final class Stamps implements AutoCloseable {
         Control.Ruling ruling = (Control.Ruling) settler.control();
         long timeMs;
         if (corrects && sharesError(record, largestMs, ruling, settler.errorMs())) {
-            timeMs = Math.min(record.timestampMs() - settler.errorMs(), ruling.timeMs());
+            timeMs = correctedMs(record, ruling, settler.errorMs());
         } else if (isBorneOut(record, ruling.timeMs())) {
             timeMs = record.timestampMs();
         } else {
@@ -177,6 +179,18 @@ final class Stamps implements AutoCloseable {
         }
         areDistrusted |= corrects && timeMs != UNKNOWN;
         return timeMs;
+    }
+
+    /// If a later stamp is beyond the ruling's own, the clock fell behind only after this record.
+    private long correctedMs(LogRecord record, Control.Ruling ruling, long errorMs) {
+        long mostMs = ruling.timeMs() + errorMs + AgreedClock.TOLERANCE_MS;
+        long beyondMs = errorMs > 0 || record.offset() + 1 >= ruling.beforeOffset()
+                ? RuledRecords.NONE
+                : forLaterStamps.firstMs(record.offset(), ruling, stampMs -> stampMs > mostMs);
+        if (beyondMs == RuledRecords.NONE) {
+            return Math.min(record.timestampMs() - errorMs, ruling.timeMs());
+        }
+        return beyondMs == UNKNOWN ? UNKNOWN : record.timestampMs();
     }
 
     /// Whether a stamp fits between the lane's largest and a ruling, once the error of the ruling's own is taken off.
@@ -274,19 +288,7 @@ final class Stamps implements AutoCloseable {
     /// The earliest time by which an overruled record is known to have arrived. If the job was down then, the ruling's
     /// own time would be far too late.
     private long nextSoundMs(long offset, Control.Ruling ruling) {
-        if (!ruling.equals(searchedUnder)) {
-            searchedUnder = ruling;
-            forSoundStamps.close();
-        }
-        for (LogRecord later; (later = forSoundStamps.peekAfter(offset)) != null; forSoundStamps.advance()) {
-            if (later.offset() >= ruling.beforeOffset()) {
-                return ruling.timeMs();
-            }
-            if (later.isStampedByBroker() && later.timestampMs() <= ruling.timeMs()) {
-                return later.timestampMs();
-            }
-        }
-        return forSoundStamps.position() >= ruling.beforeOffset() ? ruling.timeMs() : UNKNOWN;
+        return Math.min(ruling.timeMs(), forSoundStamps.firstMs(offset, ruling, stampMs -> stampMs <= ruling.timeMs()));
     }
 
     /// Takes in what a cursor at the same place knows, which may have begun the next record.
@@ -300,6 +302,7 @@ final class Stamps implements AutoCloseable {
     @Override
     public void close() {
         forSettlers.close();
+        forLaterStamps.close();
         forSoundStamps.close();
     }
 }
