@@ -9,6 +9,7 @@ import dev.tidewater.api.graph.Bridging;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.graph.PartitionKeys;
+import dev.tidewater.api.graph.TableJoin;
 import dev.tidewater.core.bridge.TableStamps;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
@@ -45,6 +46,27 @@ public record Handover(
         Allowances allowed) {
     /// A keyed table that is loaded begins so much earlier, which puts its rows a millisecond before the first events.
     private static final long TABLE_LEAD_MS = 2;
+
+    /// What a restore learns of the former job's topics from its code. Other code can stand in for that in a
+    /// savepoint only if it has the same terms.
+    public static Set<List<?>> termsOf(Graph graph) {
+        Stream<List<?>> ofNodes = graph.nodes().stream().flatMap(node -> switch (node) {
+            case Node.Source source
+            when source.bridgedTopic() != null ->
+                Stream.of(List.of(
+                        source.bridgedTopic(),
+                        PartitionKeys.areGiven(graph, source.bridgedTopic()),
+                        source.bridging().time().getClass(),
+                        source.bridging().delayMs()));
+            case Node.Sink sink ->
+                Stream.of(List.of(sink.topic(), graph.wiring().compacts(sink.topic())));
+            default -> Stream.empty();
+        });
+        Stream<List<?>> ofTables = Stream.concat(
+                graph.tableTopics().stream().map(List::of),
+                TableJoin.in(graph).stream().map(join -> List.of(join.topic(), join.name())));
+        return Stream.concat(ofNodes, ofTables).collect(toSet());
+    }
 
     private SavedJob saved() {
         return succession.saved();

@@ -15,6 +15,7 @@ import dev.tidewater.node.job.VersionStore;
 import dev.tidewater.state.savepoint.SavepointException;
 import dev.tidewater.state.savepoint.SavepointWriter;
 import dev.tidewater.state.store.CheckpointStore;
+import dev.tidewater.state.store.PatientStore;
 import java.io.IOException;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +83,7 @@ final class Archivist implements Runnable {
     private void claim(String url) throws IOException {
         try (CheckpointStore place =
                 url.startsWith(SaveOrder.RESIZE) ? cluster.placeOf(url) : CheckpointStore.open(url)) {
-            own().claim(place);
+            own().claim(new PatientStore(place));
         }
     }
 

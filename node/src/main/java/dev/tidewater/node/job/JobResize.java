@@ -23,6 +23,7 @@ import dev.tidewater.state.restore.Division;
 import dev.tidewater.state.savepoint.Savepoint;
 import dev.tidewater.state.savepoint.SavepointWriter;
 import dev.tidewater.state.store.CheckpointStore;
+import dev.tidewater.state.store.PatientStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -45,7 +46,7 @@ public record JobResize(Cluster cluster, Topics topics) {
         if (successorIn(run).isEmpty()) {
             addSuccessor(run, bequest, versions, means);
         }
-        try (CheckpointStore store = cluster.openStore()) {
+        try (CheckpointStore store = new PatientStore(cluster.openStore())) {
             new StoredAmendments(store)
                     .keepSuccessor(successorIn(run).orElseThrow().spec());
         }
@@ -116,8 +117,8 @@ public record JobResize(Cluster cluster, Topics topics) {
     private void addSuccessor(ResizeRun run, Bequest bequest, VersionStore versions, Division.Means means)
             throws IOException {
         JobRecord job = cluster.job();
-        try (CheckpointStore files = cluster.placeOf(run.url());
-                CheckpointStore store = cluster.storeOf("." + run.incarnation())) {
+        try (CheckpointStore files = new PatientStore(cluster.placeOf(run.url()));
+                CheckpointStore store = new PatientStore(cluster.storeOf("." + run.incarnation()))) {
             Savepoint savepoint = Savepoint.open(files);
             JobSpec spec = bequest.addTo(
                     Successor.of(cluster.layout(), run, savepoint.id(), savepoint.job(), topics::endOffsets));

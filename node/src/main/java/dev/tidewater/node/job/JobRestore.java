@@ -26,6 +26,7 @@ import dev.tidewater.state.format.Checksums;
 import dev.tidewater.state.restore.Division;
 import dev.tidewater.state.savepoint.Savepoint;
 import dev.tidewater.state.store.CheckpointStore;
+import dev.tidewater.state.store.PatientStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,7 +63,7 @@ public final class JobRestore implements AutoCloseable {
 
     /// Refuses a savepoint that is partial or lacks a file. Wrong bytes show when they are read.
     public static JobRestore open(RestoreRequest request) {
-        CheckpointStore files = CheckpointStore.attach(request.url());
+        CheckpointStore files = new PatientStore(CheckpointStore.attach(request.url()));
         try {
             return new JobRestore(request, files);
         } catch (IOException e) {
@@ -300,7 +301,7 @@ public final class JobRestore implements AutoCloseable {
                 layout.stages().stream()
                         .map(stage -> List.of(stage.lanes(), stage.binsPerLane()))
                         .toList())));
-        try (CheckpointStore store = CheckpointStore.open(url)) {
+        try (CheckpointStore store = new PatientStore(CheckpointStore.open(url))) {
             RestoreParts parts = new RestoreParts(store, plan, part.count());
             parts.begin();
             Division division = new Division(layout, store, dropped, Division.Means.ofProcess(request.scratch()));

@@ -12,6 +12,7 @@ import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.savepoint.Handover;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.core.savepoint.SavedStage;
 import dev.tidewater.kafka.Durability;
@@ -23,6 +24,7 @@ import dev.tidewater.state.savepoint.Savepoint;
 import dev.tidewater.state.savepoint.SavepointManifest;
 import dev.tidewater.state.savepoint.SavepointWriter;
 import dev.tidewater.state.store.CheckpointStore;
+import dev.tidewater.state.store.PatientStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,7 +70,7 @@ public record TableSavepoint(Config config, String table, List<String> arguments
                 null,
                 null,
                 null);
-        try (CheckpointStore target = CheckpointStore.open(url)) {
+        try (CheckpointStore target = new PatientStore(CheckpointStore.open(url))) {
             SavepointWriter writer = new SavepointWriter(target, OWNER);
             writer.claim();
             List<SavedStage> stages = run(code, new TableShares(new Layout(graph, spec), timeMs, null, target));
@@ -81,8 +83,8 @@ public record TableSavepoint(Config config, String table, List<String> arguments
 
     /// Writes a changed copy of a savepoint, which takes its place in a restore. The code becomes its newest version.
     public SavedJob rewrite(String from, Consent consent) throws IOException {
-        try (CheckpointStore files = CheckpointStore.attach(from);
-                CheckpointStore target = CheckpointStore.open(url)) {
+        try (CheckpointStore files = new PatientStore(CheckpointStore.attach(from));
+                CheckpointStore target = new PatientStore(CheckpointStore.open(url))) {
             Savepoint base = Savepoint.open(files);
             SavedJob old = base.job();
             JobRecord job = SavedCode.recordOf(base)
@@ -109,12 +111,15 @@ public record TableSavepoint(Config config, String table, List<String> arguments
             String recipe = versions.put(Json.write(former.recipe().with(code.fingerprint(), jar, params)));
             Stream.concat(Stream.ofNullable(jar), Stream.of(recipe)).forEach(names::add);
             JobVersion version = new JobVersion(old.version() + 1, recipe, old.timeMs() - 1, Rules.NEWEST);
+            Stream<JobVersion> pending = old.upgrades().stream()
+                    .filter(each -> each.number() > old.version())
+                    .map(each -> new JobVersion(each.number() + 1, each.id(), each.fromMs(), Rules.NEWEST));
             SavedJob saved = new SavedJob(
                     old.name(),
                     old.timeMs(),
                     old.stopped(),
                     version.number(),
-                    Stream.concat(former.upgrades().stream(), Stream.of(version))
+                    Stream.concat(former.upgrades().stream(), Stream.concat(Stream.of(version), pending))
                             .toList(),
                     stages,
                     old.ledgerEnd());
@@ -140,6 +145,10 @@ public record TableSavepoint(Config config, String table, List<String> arguments
         if (!topics.apply(old.graph()).equals(topics.apply(next))) {
             throw new UserError(
                     "This code has another name, or other stages or sinks, than the savepoint's job. Change those when you restore the new savepoint.");
+        }
+        if (!Handover.termsOf(old.graph()).equals(Handover.termsOf(next))) {
+            throw new UserError(
+                    "This code differs from the savepoint's in a bridge's kind of time, a keyless bridge, a table, a join of one, or a compacted sink. Change that when you restore the new savepoint.");
         }
         return new Layout(next.within(old.graph().wiring()), old.spec(), Rules.NEWEST);
     }

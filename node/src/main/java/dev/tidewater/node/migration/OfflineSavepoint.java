@@ -28,12 +28,14 @@ import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.job.CleanStop;
 import dev.tidewater.node.job.JobRecord;
 import dev.tidewater.node.job.SavepointSeal;
+import dev.tidewater.node.job.StoreToken;
 import dev.tidewater.node.job.StoredLedgers;
 import dev.tidewater.node.job.StoredLogbook;
 import dev.tidewater.node.job.VersionStore;
 import dev.tidewater.state.savepoint.CheckpointExport;
 import dev.tidewater.state.savepoint.SavepointWriter;
 import dev.tidewater.state.store.CheckpointStore;
+import dev.tidewater.state.store.PatientStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -56,12 +58,17 @@ public final class OfflineSavepoint {
         try (KafkaLog log = KafkaLog.open(kafka.withFencing(Fencing.MARKER), CleanStop.PATIENCE);
                 Topics topics = Topics.open(kafka);
                 CheckpointStore store = cluster.openStore();
-                CheckpointStore target = CheckpointStore.open(url)) {
+                CheckpointStore target = new PatientStore(CheckpointStore.open(url))) {
             long ledgerEnd = topics.endOffsets(layout.clusterLedger().topic()).getFirst();
             StoredLedgers stored = new StoredLedgers(log, layout);
             Map<LaneId, LaneLedger> ledgers = layout.lanes().stream().collect(toMap(lane -> lane, stored::of));
             if (!CleanStop.unrecorded(layout, kafka).isEmpty()) {
                 throw new UserError("The job is running, or was not stopped cleanly." + ADVICE);
+            }
+            try (CheckpointStore whole = cluster.storeOf("")) {
+                if (!StoreToken.isOf(topics, whole, job)) {
+                    throw afterLoss("the store was last used with other logs than these");
+                }
             }
             Logbook logbook = new Logbook(new StoredLogbook(store).readNow());
             demandNoLoss(logbook);
@@ -83,7 +90,7 @@ public final class OfflineSavepoint {
             if (cut.isBetweenVersions()) {
                 throw new UserError("An upgrade has begun in only some of the job's lanes." + ADVICE);
             }
-            SavedJob saved = cut.export(url, ledgerEnd, task -> export(store, task, target));
+            SavedJob saved = cut.export(url, ledgerEnd, task -> export(new PatientStore(store), task, target));
             LandmarkSurvey survey = new LandmarkSurvey(log, layout, saved, logbook.expected());
             log.await("the last records of the job's topics", CleanStop.PATIENCE, () -> survey.advance() != null);
             LandmarkSurvey.Result found = requireNonNull(survey.advance());

@@ -113,6 +113,13 @@ class JobRestoreTest {
                             flow.join(join, asks.byKey(text), rows, String::concat).sink("NAME-" + join, text);
                         }
                     }
+                    if (!params.text("bridge", "").isEmpty()) {
+                        var text = Codecs.strings();
+                        KeyedStream<?, String> raw = params.text("bridge", "").equals("keyless")
+                                ? flow.keylessBridge("NAME-raw", text, BridgeTime.arrival())
+                                : flow.bridge("NAME-raw", text, text, BridgeTime.arrival());
+                        raw.keyBy("values", value -> value, text, text).sink("NAME-cooked", text);
+                    }
                     if (!params.text("shared", "").isEmpty()) {
                         var text = Codecs.strings();
                         flow.source("NAME-pays", text, text)
@@ -316,6 +323,19 @@ class JobRestoreTest {
         assertThat(timers).containsExactlyInAnyOrder("ab 1", "ab 2", "ab expiry", "c 4", "c expiry");
         assertThat(restore(merged, listed, Map.of()).fingerprint())
                 .isEqualTo(JobCode.load(listed).fingerprint());
+    }
+
+    @Test
+    void aChangedSavepointCannotHideFromARestoreHowItsTopicsWereUsed() throws IOException {
+        Config config = config("hidden", "List").with(Map.of("param.bridge", "keyed"));
+        String saved = load(config, "hidden-table", "a=1");
+        TableSavepoint keyless = new TableSavepoint(
+                config.with(Map.of("param.bridge", "keyless")),
+                "Visits$Merge",
+                List.of(),
+                dir.resolve("hidden-copy").toString());
+
+        assertThatThrownBy(() -> keyless.rewrite(saved, Consent.NONE)).hasMessageContaining("a keyless bridge");
     }
 
     @Test

@@ -31,8 +31,8 @@ import java.util.stream.LongStream;
 /// Sorts the cells of a stage by bin and hash, in a bounded heap. Each thread fills an [Intake], which moves sorted
 /// *segments* to a scratch file. Neighbouring bins form a *group*, and each group's segments are merged by themselves.
 final class CellSorter implements AutoCloseable {
-    /// A cell is kept as its bin, the length of the rest, and the bytes that it has in a run.
-    private static final int HEAD_BYTES = 2 * Integer.BYTES;
+    /// A cell is kept as its bin, its length, its hash, and the bytes that it has in a run.
+    private static final int HEAD_BYTES = 3 * Integer.BYTES;
 
     private static final int LEAST_READ_BYTES = 4 << 10;
     private static final int MOST_IO_BYTES = 256 << 10;
@@ -104,6 +104,7 @@ final class CellSorter implements AutoCloseable {
             cell.copyTo(cells);
             cells.setInt(at, bin);
             cells.setInt(at + Integer.BYTES, cells.length() - at - HEAD_BYTES);
+            cells.setInt(at + 2 * Integer.BYTES, cell.hash);
             places.computeIfAbsent(bin, _ -> LongStream.builder()).add((long) cell.hash << Integer.SIZE | at);
             if (cells.length() >= heapBytes) {
                 flush();
@@ -151,21 +152,29 @@ final class CellSorter implements AutoCloseable {
                 readers.add(reader);
             }
         }
+        byte[] large = new byte[0];
         for (SegmentReader first; (first = readers.poll()) != null; ) {
-            taker.take(first.bin, first.cell);
+            if (first.isLarge() && large.length < first.length) {
+                large = new byte[first.length];
+            }
+            taker.take(first.bin, first.take(large));
             if (first.next()) {
                 readers.add(first);
             }
         }
     }
 
+    /// Knows only the head of its next cell, since the cells of all segments together may not fit the heap.
     private static final class SegmentReader implements Comparable<SegmentReader> {
-        final CellReader cell = new CellReader();
         int bin;
+        int length;
+
+        private final CellReader cell = new CellReader();
         private final Segment segment;
-        private byte[] bytes;
-        private ByteBuffer window;
+        private final byte[] bytes;
+        private final ByteBuffer window;
         private long position;
+        private int hash;
 
         SegmentReader(Segment segment, int readBytes) {
             this.segment = segment;
@@ -180,37 +189,52 @@ final class CellSorter implements AutoCloseable {
             }
             fill(HEAD_BYTES);
             bin = window.getInt();
-            int length = window.getInt();
-            fill(length);
-            cell.reset(bytes, window.position(), length);
-            window.position(window.position() + length);
-            return cell.next();
+            length = window.getInt();
+            hash = window.getInt();
+            return true;
+        }
+
+        boolean isLarge() {
+            return length > bytes.length;
+        }
+
+        /// Reads the cell whose head it has. If that [#isLarge], it goes to the buffer that all readers share.
+        CellReader take(byte[] large) throws IOException {
+            if (isLarge()) {
+                readFully(ByteBuffer.wrap(large, 0, length).put(window));
+                cell.reset(large, 0, length);
+            } else {
+                fill(length);
+                cell.reset(bytes, window.position(), length);
+                window.position(window.position() + length);
+            }
+            var _ = cell.next();
+            return cell;
         }
 
         private void fill(int needed) throws IOException {
             if (window.remaining() >= needed) {
                 return;
             }
-            if (needed > bytes.length) {
-                bytes = new byte[needed];
-                window = ByteBuffer.wrap(bytes).put(window);
-            } else {
-                window.compact();
-            }
+            window.compact();
             window.limit((int) Math.min(bytes.length, window.position() + segment.to() - position));
-            while (window.hasRemaining()) {
-                int count = segment.file().read(window, position);
+            readFully(window);
+            window.flip();
+        }
+
+        private void readFully(ByteBuffer into) throws IOException {
+            while (into.hasRemaining()) {
+                int count = segment.file().read(into, position);
                 if (count < 0) {
                     throw new EOFException("a scratch file has been cut short");
                 }
                 position += count;
             }
-            window.flip();
         }
 
         @Override
         public int compareTo(SegmentReader other) {
-            return bin != other.bin ? Integer.compare(bin, other.bin) : Integer.compare(cell.hash, other.cell.hash);
+            return bin != other.bin ? Integer.compare(bin, other.bin) : Integer.compare(hash, other.hash);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tidewater.state.store;
 
+import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_PARTIAL;
 
 import dev.tidewater.state.io.SystemClock;
@@ -10,7 +11,9 @@ import java.net.URI;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
@@ -43,7 +46,7 @@ final class S3Store implements CheckpointStore {
     /// They take about as long as a silent server is waited for, so a node starts through a short spell of refusals.
     private static final int BUSY_ATTEMPTS = 20;
 
-    private interface Call<T> {
+    interface Call<T> {
         T run() throws IOException;
     }
 
@@ -266,6 +269,17 @@ final class S3Store implements CheckpointStore {
 
     private String key(String folder, String name) {
         return prefix + folder + "/" + name;
+    }
+
+    /// Whether a call has failed for a connection or for the server's own trouble, and was not refused.
+    static boolean mayPass(IOException failure) {
+        return switch (failure.getCause()) {
+            case S3Exception answer -> answer.statusCode() >= HTTP_INTERNAL_ERROR;
+            case SdkException unanswered ->
+                Stream.iterate((Throwable) unanswered, Objects::nonNull, Throwable::getCause)
+                        .anyMatch(IOException.class::isInstance);
+            case null, default -> false;
+        };
     }
 
     private static <T> T call(Call<T> call) throws IOException {
