@@ -12,6 +12,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.cluster.WorkerNode;
+import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored.Payload;
 import java.util.List;
 import java.util.Map;
@@ -226,11 +227,12 @@ class StraysTest {
         }
     }
 
-    /// One broker's clock is set back, so ten seconds of the other lanes' events wait for its lane.
+    /// A transaction stays open in one lane, so ten seconds of the other lanes' events wait for it.
     private static TimedRun heldBack() {
         TimedRun run = new TimedRun(Formats.NEWEST);
         run.send(10, TimedRun::inTurn);
-        run.world.input(new LaneId(0, 0)).setClock(ms -> ms - 3_600_000);
+        SimPartition held = run.world.input(new LaneId(0, 0));
+        held.holdAt(held.end());
         run.send(10, (home, _) -> home);
         assertThat(run.read("seen", "k0")).hasSizeLessThan(12);
         return run;

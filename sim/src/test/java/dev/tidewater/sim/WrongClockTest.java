@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Partitioning;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.world.Machine;
+import dev.tidewater.testing.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -194,5 +195,17 @@ class WrongClockTest {
         scene.sendFor(3);
 
         assertAllCountedWithin(100);
+    }
+
+    @Test
+    @KnownBug(id = "clocks-5", failsWith = "the error of the backlog's times")
+    void aBacklogCountsAtItsArrivalThoughTheClockWasSetRightBeforeItWasRead() {
+        scene.killAll();
+        stepBroker(-600_000, 30);
+        scene.startAll();
+        scene.pass(30);
+
+        assertThat(scene.answered()).isEqualTo(scene.sent());
+        assertThat(scene.worstErrorMs()).as("the error of the backlog's times").isLessThan(5_000);
     }
 }
