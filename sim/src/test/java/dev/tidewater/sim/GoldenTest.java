@@ -1,8 +1,5 @@
 package dev.tidewater.sim;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.HashMap;
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.tidewater.sim.world.Scheduler.EPOCH_MS;
 import static dev.tidewater.sim.world.Scheduler.MS;
 import static dev.tidewater.sim.world.Scheduler.SECOND;
@@ -23,12 +20,15 @@ import dev.tidewater.sim.log.Stored.Payload;
 import dev.tidewater.sim.workload.Workload;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.testkit.Input;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// The fleet job's golden vectors, through the production workers and coordinators.
 @Tag("slow")
