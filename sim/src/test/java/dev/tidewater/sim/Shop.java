@@ -39,6 +39,7 @@ import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Scheduler;
 import dev.tidewater.state.savepoint.Savepoint;
+import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -163,6 +164,12 @@ final class Shop implements AutoCloseable {
 
     Coordinator leader() {
         return requireNonNull(cluster.leader());
+    }
+
+    /// Makes room for another.
+    void deleteSavepoint() throws IOException {
+        CheckpointStore place = cluster.archive().at(PLACE);
+        place.deleteAll("savepoint", place.list("savepoint"));
     }
 
     void ask(boolean stops) {

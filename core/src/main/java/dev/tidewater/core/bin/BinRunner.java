@@ -20,6 +20,7 @@ import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.RejectReason;
+import dev.tidewater.core.model.Reuse;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.resize.Splice;
@@ -57,7 +58,11 @@ public final class BinRunner {
     private final Strays strays;
     private final Splice splice;
     private final boolean isResized;
+    private final Layout firstLayout;
     private final FormerRecords formerRecords;
+    /// Those of them that no loss has taken.
+    private FormerRecords formerRecordsLeft;
+
     private final boolean hasSourceTime;
 
     private final Committer committer;
@@ -91,7 +96,9 @@ public final class BinRunner {
         this.home = layout.stage(layout.stageOf(stage.root()));
         this.forwardChannel = stage.channels().indexOf(new Channel.Forward(home.index()));
         this.strays = new Strays(layout, lane, programs, splice);
-        this.formerRecords = new FormerRecords(layout, lane);
+        this.formerRecords = new FormerRecords(layout, lane, Reuse.NONE);
+        this.formerRecordsLeft = formerRecords;
+        this.firstLayout = layout;
 
         this.eventCause = out ->
                 Entries.writeEventCause(out, splice.laneAt(committer.offset), Splice.inPartition(committer.offset));
@@ -523,8 +530,14 @@ public final class BinRunner {
         }
         Rewinds bearing = rewinds.of(record);
         return bearing.passesOver(lane.index(), record.offset())
-                || formerRecords.contains(record)
+                || isFormer(record)
                 || (bearing.isStale(record) && isCopyOrFrontier(record));
+    }
+
+    /// Earlier rules also took a new record at a reused offset for one.
+    private boolean isFormer(LogRecord record) {
+        return formerRecords.contains(record)
+                && (formerRecordsLeft.contains(record) || rulesAt(record.timestampMs()) < Rules.SIXTH);
     }
 
     private boolean isCopyOrFrontier(LogRecord record) {
@@ -535,6 +548,9 @@ public final class BinRunner {
 
     /// Says where the lane's offsets have been used again.
     public void setRewinds(Rewinds accepted) {
+        if (!accepted.all().equals(rewinds.all())) {
+            formerRecordsLeft = new FormerRecords(firstLayout, lane, accepted.reuse());
+        }
         rewinds = accepted;
         hasLosses = !accepted.equals(Rewinds.NONE);
         if (accepted.hasRemadeForKept()) {

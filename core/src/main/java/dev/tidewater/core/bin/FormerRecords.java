@@ -7,6 +7,7 @@ import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Reuse;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.resize.Splice;
 import dev.tidewater.core.wire.Origin;
@@ -23,9 +24,14 @@ public final class FormerRecords {
     private final Splice splice;
     private final Former[] formers;
 
+    /// For a lane that has lost nothing.
     public FormerRecords(Layout layout, LaneId lane) {
+        this(layout, lane, Reuse.NONE);
+    }
+
+    FormerRecords(Layout layout, LaneId lane, Reuse reuse) {
         Stage stage = layout.stage(lane.stage());
-        this.rejects = new FormerRejects(layout, stage);
+        this.rejects = new FormerRejects(layout, stage, reuse);
         this.splice = new Splice(layout, lane);
         this.formers = layout.spec().inheritance().formers().stream()
                 .filter(former -> former.topic().equals(stage.topic()))

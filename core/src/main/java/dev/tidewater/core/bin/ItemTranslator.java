@@ -8,11 +8,13 @@ import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Reuse;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.savepoint.BinCounts;
 import dev.tidewater.core.savepoint.Exporter;
 import dev.tidewater.core.savepoint.Item;
 import dev.tidewater.core.savepoint.SaveOrder;
+import dev.tidewater.core.savepoint.SavedStage;
 import dev.tidewater.core.wire.ByteReader;
 import dev.tidewater.core.wire.Origin;
 import java.io.IOException;
@@ -30,12 +32,17 @@ import java.util.function.Consumer;
 /// It leaves out what belongs to no operator of the version, and the waiting records that a restored job reads or
 /// computes again.
 public final class ItemTranslator implements Exporter.Translator {
+    /// Marks the offset of a waiting record whose original is lost, so that the record which has that offset now does
+    /// not look like its repeat.
+    private static final long LOST = 1L << 62;
+
     private record Owner(String operator, String state, boolean isWindow) {}
 
     private final Stage stage;
     private final boolean isBridged;
     private final boolean keepsForwards;
     private final boolean resizes;
+    private final Reuse reuse;
     private final long cutMs;
     private final Agenda.Taker leftOut;
     /// By the states' numbers.
@@ -50,17 +57,19 @@ public final class ItemTranslator implements Exporter.Translator {
 
     /// For a savepoint, with the layout of the version that was in force at its time.
     public ItemTranslator(Layout layout, int stage, SaveOrder order) {
-        this(layout, stage, order.timeMs(), order.resizes(), (_, _) -> {});
+        this(layout, stage, order.timeMs(), order.resizes(), order.reused(), (_, _) -> {});
     }
 
     /// Gives the waiting records that it leaves out to `leftOut`.
     ///
     /// @param resizes see [SaveOrder#resizes]
-    ItemTranslator(Layout layout, int stage, long cutMs, boolean resizes, Agenda.Taker leftOut) {
+    ItemTranslator(
+            Layout layout, int stage, long cutMs, boolean resizes, Map<String, Reuse> reused, Agenda.Taker leftOut) {
         this.leftOut = leftOut;
         this.cutMs = cutMs;
         this.resizes = resizes;
         this.stage = layout.stage(stage);
+        this.reuse = reused.getOrDefault(SavedStage.inputOf(layout, this.stage), Reuse.NONE);
         this.keepsForwards = resizes && layout.goesByStamps(this.stage);
         this.isBridged = layout.hasSourceTime(this.stage);
         for (Node node : layout.graph().nodes()) {
@@ -113,9 +122,10 @@ public final class ItemTranslator implements Exporter.Translator {
         Map<Integer, Long> copied = new TreeMap<>();
         stored.forwarded().forEach((from, offset) -> {
             if (from.stage() != stage.index() || keepsForwards) {
-                copied.put(from.index(), savedOffset(offset));
+                copied.put(from.index(), resizes ? offset : Rewinds.lastLeft(reuse, from.index(), offset));
             }
         });
+        copied.values().removeIf(last -> last < 0);
         return new BinCounts(
                 bin,
                 Arrays.stream(stored.produced()).boxed().toList(),
@@ -136,7 +146,7 @@ public final class ItemTranslator implements Exporter.Translator {
                     entries.key,
                     timeMs,
                     original.lane().index(),
-                    savedOffset(original.offset()),
+                    savedOffset(original),
                     entries.value,
                     entries.envelope()));
         } else {
@@ -145,8 +155,12 @@ public final class ItemTranslator implements Exporter.Translator {
     }
 
     /// A resized job goes on raising the origins of its copies, and a restored one does not.
-    private long savedOffset(long originOffset) {
-        return resizes ? originOffset : Rewinds.plainOffset(originOffset);
+    private long savedOffset(Origin original) {
+        long offset = original.offset();
+        if (resizes || offset >= LOST) {
+            return offset;
+        }
+        return Rewinds.isLost(reuse, original.lane().index(), offset) ? LOST + offset : Rewinds.plainOffset(offset);
     }
 
     /// Lets code that cannot throw [IOException] feed a sink.

@@ -5,6 +5,7 @@ import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Reuse;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.savepoint.BinCounts;
 import dev.tidewater.core.savepoint.Exporter;
@@ -43,7 +44,7 @@ public final class OfflineTranslator implements Exporter.Translator {
             .thenComparing(kept -> Entries.causeOf(kept.entry()), Entries::compare));
 
     /// The `laneMs` is the first time that the lane had not touched.
-    public OfflineTranslator(Layout layout, LaneId lane, long laneMs, long presentMs) {
+    public OfflineTranslator(Layout layout, LaneId lane, long laneMs, long presentMs, Map<String, Reuse> reused) {
         this.stage = layout.stage(lane.stage());
         this.lane = lane;
         this.layout = layout;
@@ -56,6 +57,7 @@ public final class OfflineTranslator implements Exporter.Translator {
                 lane.stage(),
                 laneMs,
                 false,
+                reused,
                 (timeMs, entry) -> records.add(new Kept(timeMs, Slice.of(entry.toArray()))));
     }
 

@@ -106,12 +106,12 @@ public final class Ferry implements AutoCloseable {
             int sliceItems,
             Consumer<Skip> onSkip) {
         this.log = log;
-        this.spec = layout.spec();
         this.signer = signer;
         this.share = BridgeShare.of(layout, lane);
+        this.spec = rewinds.reuse().cut(share.stage().topic(), layout.spec());
         this.isKeyless = PartitionKeys.areGiven(layout.graph(), share.stage().topic());
         this.start = start;
-        this.formerRejects = new FormerRejects(layout, share.stage());
+        this.formerRejects = new FormerRejects(layout, share.stage(), rewinds.reuse());
         this.rewinds = rewinds;
         this.limit = limit;
         this.isTable = Bridging.of(layout.graph(), share.stage().topic()).isTable();

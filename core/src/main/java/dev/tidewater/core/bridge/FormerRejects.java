@@ -7,6 +7,7 @@ import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
+import dev.tidewater.core.model.Reuse;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.resize.Splice;
 import dev.tidewater.core.wire.Control;
@@ -19,10 +20,10 @@ public final class FormerRejects {
     private final Restoration.Former[] formers;
 
     /// The stage is the topic's source or its bridge.
-    public FormerRejects(Layout layout, Stage stage) {
+    public FormerRejects(Layout layout, Stage stage, Reuse reuse) {
         this.graph = layout.graph();
         this.stage = stage;
-        this.formers = layout.spec().inheritance().formers().stream()
+        this.formers = reuse.cut(stage.topic(), layout.spec().inheritance()).formers().stream()
                 .filter(former -> former.topic().equals(stage.topic()))
                 .toArray(Restoration.Former[]::new);
     }

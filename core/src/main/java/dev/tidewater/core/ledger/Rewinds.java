@@ -9,9 +9,17 @@ import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Reuse;
+import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.core.wire.RollbackHeader;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -178,13 +186,37 @@ public record Rewinds(
         return null;
     }
 
+    /// What this layout and the former ones have left to new records.
+    public Reuse reuse() {
+        return new Reuse(all.stream()
+                .map(rewind -> new Reuse.From(rewind.partition(), rewind.offset()))
+                .toList());
+    }
+
+    /// The same for each of a job's sources and bridged topics that has had such a loss.
+    public static Map<String, Reuse> reuseIn(Layout layout, Function<LaneId, Rewinds> ofLane) {
+        Map<String, Reuse> byTopic = new TreeMap<>();
+        for (Stage stage : layout.stages()) {
+            // A bridge's first lane knows of all partitions, and a source's lanes each of their own.
+            int lanes = stage.kind() == Stage.Kind.BRIDGE ? 1 : layout.goesByStamps(stage) ? stage.lanes() : 0;
+            List<Reuse.From> losses = IntStream.range(0, lanes)
+                    .mapToObj(index -> ofLane.apply(new LaneId(stage.index(), index)))
+                    .flatMap(each -> each.reuse().losses().stream())
+                    .toList();
+            if (!losses.isEmpty()) {
+                byTopic.put(stage.topic(), new Reuse(losses));
+            }
+        }
+        return byTopic;
+    }
+
     /// The first of a partition's offsets that this layout has left to new records by keeping its state, or
     /// [Long#MAX_VALUE].
     public long reusedFrom(int partition) {
-        return all.stream()
-                .filter(rewind -> rewind.partition() == partition && rewind.generation() != Rewind.BEFORE_RESIZE)
-                .mapToLong(Rewind::offset)
-                .reduce(Long.MAX_VALUE, Math::min);
+        long inherited = all.stream()
+                .filter(rewind -> rewind.generation() == Rewind.BEFORE_RESIZE)
+                .count();
+        return reuse().cut(partition, Long.MAX_VALUE, (int) inherited);
     }
 
     /// Whether state has been kept after a loss that had the lane's derived records made again.
@@ -228,6 +260,16 @@ public record Rewinds(
     /// The record's own offset, given its [#originOffset].
     public static long plainOffset(long originOffset) {
         return originOffset & ((1L << OFFSET_BITS) - 1);
+    }
+
+    /// The offset of the last record that is left of those up to an [#originOffset], or -1.
+    public static long lastLeft(Reuse reuse, int partition, long originOffset) {
+        return reuse.cut(partition, plainOffset(originOffset) + 1, (int) (originOffset >>> OFFSET_BITS)) - 1;
+    }
+
+    /// Whether the record with an [#originOffset] has been lost since.
+    public static boolean isLost(Reuse reuse, int partition, long originOffset) {
+        return lastLeft(reuse, partition, originOffset) < plainOffset(originOffset);
     }
 
     /// The offset that a copy of a record gives as its origin's.

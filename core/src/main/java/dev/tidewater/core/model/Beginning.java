@@ -30,6 +30,10 @@ public record Beginning(
         return new Beginning(timesMs, earlyBefore, moved, resent, movedTables, kept);
     }
 
+    Beginning withEarlyBefore(Map<String, List<Long>> offsets) {
+        return new Beginning(timesMs, offsets, moved, resent, movedTables, schedule);
+    }
+
     /// What still holds after a resize, or null if nothing does.
     public @Nullable Beginning lasting() {
         return movedTables.isEmpty()

@@ -8,6 +8,7 @@ import dev.tidewater.core.model.Annex;
 import dev.tidewater.core.model.Beginning;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Reuse;
 import dev.tidewater.core.model.Stage;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /// @param channels the topics that [BinCounts] count for
 /// @param bridgedFrom null unless it is bridged. For each partition of the bridged topic, the savepoint covers every
 ///     record before this offset. It covers a later one if [BinCounts#copied] of any bin in its key's lane reaches it.
+/// @param reuse null unless the job had kept its state after a loss in that input
 public record SavedStage(
         String name,
         Stage.Kind kind,
@@ -30,7 +32,8 @@ public record SavedStage(
         List<String> channels,
         List<LanePlace> lanes,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, Long> bridgedFrom,
-        List<Share> shares) {
+        List<Share> shares,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Reuse reuse) {
 
     public static SavedStage of(
             Layout layout,
@@ -54,7 +57,8 @@ public record SavedStage(
                 channels,
                 lanes,
                 bridgedFrom,
-                shares);
+                shares,
+                null);
     }
 
     /// The number that it had in the job, where bridges come before the stages that upgrades have added.
@@ -68,7 +72,13 @@ public record SavedStage(
     }
 
     public SavedStage with(List<Share> others) {
-        return new SavedStage(name, kind, topic, annex, binsPerLane, channels, lanes, bridgedFrom, others);
+        return new SavedStage(name, kind, topic, annex, binsPerLane, channels, lanes, bridgedFrom, others, reuse);
+    }
+
+    /// The same with its part of [SaveOrder#reused].
+    public SavedStage after(Map<String, Reuse> reused) {
+        Reuse own = kind == Stage.Kind.SOURCE ? reused.get(name) : null;
+        return new SavedStage(name, kind, topic, annex, binsPerLane, channels, lanes, bridgedFrom, shares, own);
     }
 
     /// Whether one of its shares may have keys that a layout with so many lanes puts in this lane.

@@ -1,7 +1,10 @@
 package dev.tidewater.core.savepoint;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
+import dev.tidewater.core.model.Reuse;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Topic;
 import java.util.ArrayList;
@@ -79,10 +82,15 @@ public record Succession(
         return new Restoration.Inheritance(offsets, formers, copied, own.annexes(), own.firstSizes(), null);
     }
 
+    /// What the former job's losses have left of its own inheritance in an input.
+    private Restoration.Inheritance earlierIn(SavedStage input) {
+        return requireNonNullElse(input.reuse(), Reuse.NONE).cut(input.name(), earlier);
+    }
+
     /// The jobs before the former one may have added copies late, too.
     private List<Restoration.Former> formersIn(SavedStage source, boolean sharesRejects) {
         Stream<Restoration.Former> before =
-                earlier.formers().stream().filter(each -> each.topic().equals(source.name()));
+                earlierIn(source).formers().stream().filter(each -> each.topic().equals(source.name()));
         if (source.bridgedFrom() != null) {
             return before.filter(_ -> sharesRejects).toList();
         }
@@ -117,7 +125,7 @@ public record Succession(
         }
         Predicate<Map.Entry<Integer, Long>> matters = last -> last.getValue() >= from.getOrDefault(last.getKey(), 0L);
         lanes.forEach(lane -> lane.entrySet().removeIf(matters.negate()));
-        return Stream.concat(earlier.copied().stream(), Stream.of(new Restoration.Copied(stage.name(), lanes)))
+        return Stream.concat(earlierIn(stage).copied().stream(), Stream.of(new Restoration.Copied(stage.name(), lanes)))
                 .filter(each -> each.topic().equals(stage.name())
                         && each.lanes().stream()
                                 .flatMap(lane -> lane.entrySet().stream())

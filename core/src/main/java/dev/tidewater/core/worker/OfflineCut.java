@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import dev.tidewater.core.bin.OfflineTranslator;
 import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Reuse;
 import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.savepoint.Exporter;
@@ -67,6 +69,8 @@ public record OfflineCut(
     public SavedJob export(String url, long ledgerEnd, Function<Exporter.Task, Share> exporter) {
         JobVersion version = version();
         Layout layout = layouts.apply(version);
+        Map<String, Reuse> reused = Rewinds.reuseIn(
+                layout, lane -> requireNonNull(ledgers.get(lane)).rewinds());
         List<SavedStage> stages = new ArrayList<>();
         for (Stage stage : layout.stages()) {
             List<LanePlace> places = new ArrayList<>();
@@ -82,12 +86,17 @@ public record OfflineCut(
                         lane,
                         end.checkpoint(),
                         BinSet.range(0, stage.binsPerLane()),
-                        new OfflineTranslator(layout, lane, end.timeMs(), presentMs),
+                        new OfflineTranslator(layout, lane, end.timeMs(), presentMs, reused),
                         true)));
             }
             if (!places.isEmpty()) {
                 stages.add(SavedStage.of(
-                        layout, stage, places, layout.hasSourceTime(stage) ? bridgedTo(layout, stage) : null, shares));
+                                layout,
+                                stage,
+                                places,
+                                layout.hasSourceTime(stage) ? bridgedTo(layout, stage, reused) : null,
+                                shares)
+                        .after(reused));
             }
         }
         long earliestMs =
@@ -96,12 +105,15 @@ public record OfflineCut(
                 layout.graph().name(), savedMs(earliestMs), true, version.number(), upgrades, stages, ledgerEnd);
     }
 
-    private Map<Integer, Long> bridgedTo(Layout layout, Stage home) {
+    private Map<Integer, Long> bridgedTo(Layout layout, Stage home, Map<String, Reuse> reused) {
         Stage bridge = layout.stages().stream()
                 .filter(stage -> stage.kind() == Stage.Kind.BRIDGE && stage.root() == home.root())
                 .findAny()
                 .orElseThrow();
         return Progress.passedByAll(
-                layout, bridge, lane -> requireNonNull(ledgers.get(lane)).bridged());
+                layout,
+                bridge,
+                reused.getOrDefault(bridge.topic(), Reuse.NONE),
+                lane -> requireNonNull(ledgers.get(lane)).bridged());
     }
 }

@@ -72,7 +72,8 @@ class OfflineTranslatorTest {
         addTotal(810_000, new Block(0, 0, 4), Codecs.encode(counts, 5L));
         addTotal(820_000, new Block(0, 0, 2), Codecs.encode(counts, 10L));
 
-        OfflineTranslator translator = new OfflineTranslator(layout, new LaneId(1, 0), PRESENT_MS, PRESENT_MS);
+        OfflineTranslator translator =
+                new OfflineTranslator(layout, new LaneId(1, 0), PRESENT_MS, PRESENT_MS, Map.of());
         List<String> windows = new ArrayList<>();
         Item.Sink sink = item -> {
             Item.Window open = (Item.Window) item;
@@ -115,7 +116,7 @@ class OfflineTranslatorTest {
         Layout layout = new Layout(
                 new Graph("job", List.of(new Node.Source(0, "in", null, text, text))),
                 new JobSpec(1, 1, 1, 1, "secret", Map.of()));
-        OfflineTranslator translator = new OfflineTranslator(layout, LANE, PRESENT_MS, PRESENT_MS);
+        OfflineTranslator translator = new OfflineTranslator(layout, LANE, PRESENT_MS, PRESENT_MS, Map.of());
         List<String> items = new ArrayList<>();
         Item.Sink sink = item -> {
             Item.Waiting record = (Item.Waiting) item;

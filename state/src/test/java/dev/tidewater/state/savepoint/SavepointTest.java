@@ -56,8 +56,8 @@ class SavepointTest {
         SavepointWriter writer = new SavepointWriter(store(), "job");
         writer.claim();
         writer.putCode(Checksums.sha256(JAR), JAR);
-        SavedStage stage =
-                new SavedStage("in", Stage.Kind.SOURCE, "in", null, 1, List.of(), List.of(), null, List.of(shares));
+        SavedStage stage = new SavedStage(
+                "in", Stage.Kind.SOURCE, "in", null, 1, List.of(), List.of(), null, List.of(shares), null);
         writer.seal(new SavepointManifest(
                 1,
                 new SavedJob("job", 5, false, 1, List.of(), List.of(stage)),

@@ -10,6 +10,7 @@ import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Reuse;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -57,8 +58,8 @@ final class MergedStrays implements Strays {
     private static boolean wasRejectedBefore(Layout layout, ConsumerRecord<byte[], byte[]> record) {
         return layout.stages().stream()
                 .filter(stage -> stage.topic().equals(record.topic()))
-                .anyMatch(stage ->
-                        new FormerRejects(layout, stage).contains(record.partition(), new StockRecord(record)));
+                .anyMatch(stage -> new FormerRejects(layout, stage, Reuse.NONE)
+                        .contains(record.partition(), new StockRecord(record)));
     }
 
     /// With the key that the bridge goes by.

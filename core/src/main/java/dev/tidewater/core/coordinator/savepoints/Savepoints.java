@@ -349,7 +349,7 @@ public final class Savepoints {
 
         long timeMs = isPinned ? run.timeMs() : timeFor(run, number - 1);
         SavepointBook.Attempt next = new SavepointBook.Attempt(
-                new SaveOrder(nextId(), timeMs, run.url(), run.stops()),
+                new SaveOrder(nextId(), timeMs, run.url(), run.stops(), lanes.reused()),
                 number,
                 isPinned,
                 book.stoppedMs() == 0 ? bridged : requireNonNull(book.attempt()).bridged());

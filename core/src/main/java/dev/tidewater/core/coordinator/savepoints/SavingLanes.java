@@ -8,6 +8,7 @@ import dev.tidewater.core.coordinator.cluster.SavepointBook;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.ledger.Saving;
 import dev.tidewater.core.log.Log;
@@ -15,7 +16,9 @@ import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Reuse;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.savepoint.LandmarkSurvey;
 import dev.tidewater.core.savepoint.LanePlace;
@@ -154,15 +157,26 @@ final class SavingLanes {
     }
 
     private Map<Integer, Long> copiedBy(Stage bridge) {
-        return Progress.passedByAll(layout, bridge, lane -> {
-            LaneLedger ferry = bridges.stream()
-                    .filter(each -> each.id().equals(lane))
-                    .findAny()
-                    .orElseThrow()
-                    .ledger();
+        return Progress.passedByAll(layout, bridge, reused().getOrDefault(bridge.topic(), Reuse.NONE), lane -> {
+            LaneLedger ferry = ledgerOf(lane);
             Rollback.Stop stop = ferry.rewinds().stop();
             return stop == null ? ferry.bridged() : stop.copied();
         });
+    }
+
+    /// See [SaveOrder#reused].
+    Map<String, Reuse> reused() {
+        return lanes.getFirst().ledger().format() < Formats.SIXTH
+                ? Map.of()
+                : Rewinds.reuseIn(layout, lane -> ledgerOf(lane).rewinds());
+    }
+
+    private LaneLedger ledgerOf(LaneId lane) {
+        return Stream.concat(lanes.stream(), bridges.stream())
+                .filter(each -> each.id().equals(lane))
+                .findAny()
+                .orElseThrow()
+                .ledger();
     }
 
     Backlogs backlogs() {
@@ -220,7 +234,7 @@ final class SavingLanes {
         }
         List<SavedStage> stages = layout.stages().stream()
                 .filter(stage -> stage.kind() != Stage.Kind.BRIDGE)
-                .map(stage -> saved(stage, attempt.bridged().get(stage.index())))
+                .map(stage -> saved(stage, attempt.bridged().get(stage.index())).after(order.reused()))
                 .toList();
         return new SavedJob(
                 layout.graph().name(),

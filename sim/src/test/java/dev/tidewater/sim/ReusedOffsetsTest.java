@@ -1,0 +1,138 @@
+package dev.tidewater.sim;
+
+import static dev.tidewater.sim.Shop.TEXT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.BridgeTime;
+import dev.tidewater.core.coordinator.losses.Recovery.KeepState;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.savepoint.Allowances;
+import dev.tidewater.sim.log.SimPartition;
+import dev.tidewater.sim.log.Stored;
+import dev.tidewater.sim.world.Scheduler;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/// New records count at offsets that a loss has freed, whatever was stored about the records that had them before.
+class ReusedOffsetsTest {
+    @Test
+    void aSavepointAfterALossCoversNoneOfTheFreedOffsets() throws IOException {
+        try (Shop shop = bridged()) {
+            send(shop, "a", "lost", "lost");
+            loseFrom(shop, 1);
+            replace(shop, () -> {});
+            send(shop, "new", "new");
+            assertThat(answersTo(shop, "new")).containsExactly("new 4", "new 5");
+        }
+    }
+
+    @Test
+    void norDoesOneFromBeforeItAlsoAfterAnotherRestore() throws IOException {
+        try (Shop shop = bridged()) {
+            replace(shop, () -> shop.send(shop.kafka(), "in", "lost"));
+            long lost = input(shop).end();
+            loseFrom(shop, 0);
+            send(shop, "new");
+            replace(shop, () -> {});
+            send(shop, "new");
+            assertThat(answersTo(shop, "new")).containsExactly("new " + (lost + 1), "new " + (lost + 2));
+        }
+    }
+
+    @Test
+    void aBridgeThatCopiesAllAgainBeginsBeforeTheJobsFirstOffset() throws IOException {
+        try (Shop shop = bridged()) {
+            send(shop, "a", "lost", "lost");
+            replace(shop, () -> {});
+            shop.pass(60);
+            SimPartition copies = shop.kafka().input(new LaneId(0, 0));
+            long end = copies.end();
+            shop.pass(3);
+            shop.kafka().brokers().goBack(copies, end);
+            shop.kafka().brokers().goBack(input(shop), 1);
+            shop.pass(10);
+            send(shop, "new", "new", "new");
+            accept(shop, 1);
+            assertThat(answersTo(shop, "new")).containsExactly("new 4", "new 5", "new 6");
+        }
+    }
+
+    @Test
+    void aLostRecordThatWaitsInASavepointHasNoRepeat() throws IOException {
+        BridgeTime own = BridgeTime.ownTimestamps(Duration.ofSeconds(1), BridgeTime.Late.REJECT);
+        try (Shop shop = new Shop(1, flow -> flow.bridge("in", TEXT, TEXT, own))) {
+            long dueMs = shop.scheduler.wallMs() + 200_000;
+            shop.send(shop.kafka(), "in", "one", dueMs);
+            loseFrom(shop, 0);
+            replace(shop, () -> {});
+            shop.send(shop.kafka(), "in", "one", dueMs);
+            shop.pass(200);
+            assertThat(answersTo(shop, "one")).containsExactly("one 1", "one 2");
+        }
+    }
+
+    @Test
+    void aSourceRejectsRecordsWhereTheFormerJobHadRejectedOthers() throws IOException {
+        try (Shop shop = new Shop(1, flow -> flow.source("in", TEXT, TEXT))) {
+            replace(shop, () -> shop.send(shop.kafka(), "in", "lost"));
+            loseFrom(shop, 0);
+            sendKeyless(shop, "first");
+            replace(shop, () -> {});
+            sendKeyless(shop, "second");
+            assertThat(Shop.read(shop.kafka(), "job.rejects")).containsExactly("first", "second");
+        }
+    }
+
+    private static Shop bridged() {
+        return new Shop(1, flow -> flow.bridge("in", TEXT, TEXT, BridgeTime.arrival()));
+    }
+
+    private static SimPartition input(Shop shop) {
+        return Shop.first(shop.kafka(), "in");
+    }
+
+    private static void send(Shop shop, String... values) {
+        List.of(values).forEach(value -> shop.send(shop.kafka(), "in", value));
+        shop.pass(5);
+    }
+
+    private static void sendKeyless(Shop shop, String value) {
+        input(shop).produce(new Stored.Payload(null, value.getBytes(UTF_8), Map.of()));
+        shop.pass(5);
+    }
+
+    private static List<String> answersTo(Shop shop, String value) {
+        return Shop.read(shop.kafka(), "out").stream()
+                .filter(answer -> answer.startsWith(value))
+                .toList();
+    }
+
+    private static void replace(Shop shop, Runnable load) throws IOException {
+        shop.deleteSavepoint();
+        shop.ask(true);
+        while (!shop.run().state().isOver()) {
+            load.run();
+            shop.scheduler.runFor(Scheduler.MS);
+        }
+        shop.restore(shop.awaitSavepoint(), shop.kafka(), Allowances.NONE);
+    }
+
+    /// Every bin has a checkpoint by then.
+    private static void loseFrom(Shop shop, long offset) {
+        shop.pass(60);
+        shop.kafka().brokers().goBack(input(shop), offset);
+        shop.pass(10);
+        accept(shop, offset);
+    }
+
+    private static void accept(Shop shop, long newFrom) {
+        var accepted = shop.leader().acceptLosses(KeepState.parse("in-0=" + newFrom));
+        shop.await(accepted::isDone);
+        var _ = accepted.join();
+        shop.pass(20);
+    }
+}
