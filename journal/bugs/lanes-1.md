@@ -11,3 +11,24 @@
 - **Test.** `RenumberedBatchTest` shows the broker's half.
 
 Ended by [annexes](../annexes.md): Tidewater adds no partition to a topic that producers write, and `--add-partitions` is gone. `RenumberedBatchTest` now asserts what the broker does, and `JobRestoreTest` and the simulator that a source keeps its partitions.
+
+## On Tidewater's own brokers
+
+Annexes left the same race for any topic that has just been created, and for any producer that a partition does not know.
+
+- **Reproduced** by `experiments/fault-scripts/brokers/first-batch`. It pauses a broker for a second, creates a topic that this broker leads, and has 60 librdkafka producers send eight records each.
+  On 0.5.0, the first topic lacked three confirmed records, each its producer's first. In a second run, 5 of 18 topics lacked between 1 and 140.
+- **Fix.** `FirstBatches` notes each batch when its request is parsed, which is before anything can refuse it. A log forgets the note when it takes a batch of that producer, as leader or follower.
+  It refuses an unknown producer's batch that follows the noted one, with "not the leader". In 24 topics, every confirmed record was then logged.
+- **Cost.** Two more methods of Kafka are changed at start, and each batch costs a broker three operations on a hash map. A note of a batch that never comes again can hold up a producer that the log has forgotten, for about ten minutes at most.
+- **What remains.** If the first batch goes to one broker and the second to its successor, the successor has no note. By our understanding of the clients, only Java's does that, and it then reports the first as failed. That was not run.
+- **Test.** `FirstBatchesTest`.
+
+| Option | Verdict |
+|---|---|
+| Demand sequence 0 in an empty partition, as Kafka's own fix does | It protects only the first of several producers. |
+| Demand sequence 0 of every unknown producer | It refuses one that the log has forgotten. |
+| Close the connection after a refusal | It needs no notes, but each change of leader would disturb the connection's other partitions. Not built. |
+| Note what arrives | Chosen. |
+
+The script first demanded that every record is confirmed. With and without the fix, librdkafka sometimes fails records by itself with `_UNKNOWN_PARTITION` or `_DESTROY`, so the script allows those two errors.

@@ -82,7 +82,8 @@ public final class BrokerMain {
                 SegmentList.AT_ADDING,
                 SegmentList.AT_REMOVING,
                 IndexLookups.AT_OPENING);
-        KafkaPatch.install("UnifiedLog", AppendSync.PATCH, EpochSync.PATCH);
+        KafkaPatch.install("UnifiedLog", AppendSync.PATCH, EpochSync.PATCH, FirstBatches.AT_APPENDING);
+        FirstBatches.install();
         SequenceGaps.install();
         LeaderlessMarkers.install();
     }

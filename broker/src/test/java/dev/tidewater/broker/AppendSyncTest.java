@@ -8,20 +8,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.common.utils.Time;
-import org.apache.kafka.server.util.KafkaScheduler;
-import org.apache.kafka.storage.internals.log.LogConfig;
-import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
 import org.apache.kafka.storage.internals.log.LogStartOffsetIncrementReason;
-import org.apache.kafka.storage.internals.log.ProducerStateManagerConfig;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
-import org.apache.kafka.storage.log.metrics.BrokerTopicStats;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,22 +45,7 @@ class AppendSyncTest {
         public static void main(String[] args) throws Exception {
             BrokerMain.patchKafka();
             Path dir = Path.of(args[0]);
-            // It is not started, so nothing is synced in the background.
-            KafkaScheduler scheduler = new KafkaScheduler(1);
-            UnifiedLog log = UnifiedLog.create(
-                    dir.resolve("events-0").toFile(),
-                    new LogConfig(Map.of("flush.messages", "1")),
-                    0,
-                    0,
-                    scheduler,
-                    new BrokerTopicStats(),
-                    Time.SYSTEM,
-                    Integer.MAX_VALUE,
-                    new ProducerStateManagerConfig(Integer.MAX_VALUE, false),
-                    Integer.MAX_VALUE,
-                    new LogDirFailureChannel(1),
-                    true,
-                    Optional.empty());
+            UnifiedLog log = BareLog.open(dir.resolve("events-0"), Map.of("flush.messages", "1"));
             for (int offset = 0; offset < 5; offset++) {
                 if (offset == 3) {
                     log.roll();

@@ -1,0 +1,87 @@
+package dev.tidewater.broker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.protocol.MessageUtil;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FirstBatchesTest {
+    /// Version 12 of the request has the topic's name, and version 13 its id.
+    @ParameterizedTest
+    @ValueSource(strings = {"12", "13"})
+    void noBatchOfAnUnknownProducerPassesOneThatWasRefused(String version, @TempDir Path dir) throws Exception {
+        PatchedJvm.assertPasses(Patched.class, dir.toString(), version);
+    }
+
+    static final class Patched {
+        private Patched() {}
+
+        public static void main(String[] args) throws Exception {
+            BrokerMain.patchKafka();
+            Appends.check(Path.of(args[0], "events-0"), Short.parseShort(args[1]));
+        }
+    }
+
+    private record Appends(UnifiedLog log, short version) {
+        static void check(Path folder, short version) throws IOException {
+            try (UnifiedLog log = BareLog.open(folder, Map.of())) {
+                log.assignTopicId(Uuid.randomUuid());
+                Appends appends = new Appends(log, version);
+                appends.race(1, 0, 1);
+                appends.race(2, 0, 1); // The log is no longer empty.
+                appends.race(3, Integer.MAX_VALUE, 0); // The log has forgotten this producer, and the next.
+                appends.append(4, 70);
+            }
+            List<String> logged = new ArrayList<>();
+            new LogFiles(folder)
+                    .read(
+                            0,
+                            one -> logged.add(one.firstBatch().producerId() + ":"
+                                    + one.firstBatch().baseSequence()));
+            assertThat(logged).containsExactly("1:0", "1:1", "2:0", "2:1", "3:2147483647", "3:0", "4:70");
+        }
+
+        /// The first batch arrives while the broker is not ready, and so does not reach the log.
+        private void race(long producer, int first, int second) throws IOException {
+            var _ = arrive(producer, first);
+            assertThatThrownBy(() -> append(producer, second)).isInstanceOf(NotLeaderOrFollowerException.class);
+            append(producer, first);
+            append(producer, second);
+            append(producer, first); // A repeat.
+        }
+
+        private void append(long producer, int sequence) throws IOException {
+            log.appendAsLeader(arrive(producer, sequence), 0);
+        }
+
+        private MemoryRecords arrive(long producer, int sequence) {
+            MemoryRecords batch = MemoryRecords.withIdempotentRecords(
+                    Compression.NONE, producer, (short) 0, sequence, new SimpleRecord(new byte[1]));
+            var data = new ProduceRequestData().setAcks((short) -1);
+            data.topicData()
+                    .add(new ProduceRequestData.TopicProduceData()
+                            .setName("events")
+                            .setTopicId(log.topicId().orElseThrow())
+                            .setPartitionData(
+                                    List.of(new ProduceRequestData.PartitionProduceData().setRecords(batch))));
+            var _ = ProduceRequest.parse(MessageUtil.toByteBufferAccessor(data, version), version);
+            return batch;
+        }
+    }
+}
