@@ -16,6 +16,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.storage.internals.checkpoint.OffsetCheckpointFile;
 import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
+import org.apache.kafka.storage.internals.log.LogFileUtils;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +54,7 @@ final class Triage {
         }
         triage.setAsideUnless(disk.metadata().files(), triage::checkMetadata);
         triage.checkTopics();
+        checkProducers(disk);
         for (Path dir : disk.dirs()) {
             checkStarts(dir);
         }
@@ -75,6 +77,22 @@ final class Triage {
                 Indexes.dropWrong(log);
             } catch (IOException | RuntimeException e) {
                 LOG.warn("Cannot read {}, so its indexes are not checked", log.dir(), e);
+            }
+        }
+        checkProducers(disk);
+    }
+
+    /// After a clean stop, Kafka takes a log without a snapshot to have no producers, and so no open transaction. After
+    /// any other stop it finds them in the batches. A snapshot from before the last segment may be deleted unread.
+    private static void checkProducers(Disk disk) throws IOException {
+        for (LogFiles log : topics(disk)) {
+            List<Path> segments = log.files(LogFileUtils.LOG_FILE_SUFFIX);
+            if (log.isInUse()
+                    && (segments.size() > 1 || (segments.size() == 1 && Files.size(segments.getFirst()) > 0))) {
+                List<Path> snapshots = log.files(LogFileUtils.PRODUCER_SNAPSHOT_FILE_SUFFIX);
+                if (snapshots.isEmpty() || LogFiles.base(snapshots.getLast()) < LogFiles.base(segments.getLast())) {
+                    disk.forgetCleanShutdown();
+                }
             }
         }
     }
