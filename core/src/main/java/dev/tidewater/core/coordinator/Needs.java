@@ -21,6 +21,7 @@ import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.core.resize.Resizing;
 import dev.tidewater.core.resize.Splice;
 import dev.tidewater.core.state.CheckpointId;
@@ -29,6 +30,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -100,6 +102,25 @@ public final class Needs {
     private long neededByFormers(Partition partition) {
         FormerNeeds formers = context.points().formerNeeds();
         return formers == null ? 0 : formers.firstIn(partition);
+    }
+
+    /// The incarnations whose leftovers may be deleted now, apart from those that are `gone`. A former layout stays
+    /// while the job may go back to it. The present one leaves only its savepoint, which stays for `verify` as
+    /// long as the input after it does.
+    ///
+    /// @param last the newest resize that the ledger has
+    public List<Integer> spentLayouts(@Nullable ResizeRun last, Set<Integer> gone) {
+        int own = context.layout().spec().incarnation();
+        Resizing resizing = context.layout().spec().resizing();
+        int end = last == null ? own + 1 : last.incarnation() + (last.state() == ResizeRun.State.FAILED ? 1 : 0);
+        return IntStream.range(resizing == null ? own + 1 : resizing.firstIncarnation(), end)
+                .filter(each -> !gone.contains(each) && (each > own || (!isKept(each, own) && standsAlone())))
+                .boxed()
+                .toList();
+    }
+
+    private boolean isKept(int incarnation, int own) {
+        return incarnation == own ? ledMs() < context.settings().inputRetentionMs() : keepsLayout(incarnation);
     }
 
     /// Whether the job may still go back to a former layout.

@@ -7,12 +7,10 @@ import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.resize.ResizeRun;
-import dev.tidewater.core.resize.Resizing;
 import dev.tidewater.core.resize.Sizes;
 import dev.tidewater.core.resize.Takeover;
 import dev.tidewater.kafka.Causes;
 import dev.tidewater.node.Waits;
-import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.http.Standing;
 import dev.tidewater.node.job.JobRecord;
@@ -162,28 +160,13 @@ final class Resizer implements Runnable {
         }
     }
 
-    /// The former layouts stay while the job may go back to them. This one's savepoint stays for `verify`, for as long
-    /// as the input after it does.
     private void tidy(Optional<ResizeRun> last) {
         JobSpec spec = own.cluster.job().spec();
-        Resizing resizing = spec.resizing();
-        int end = last.map(run -> run.incarnation() + (run.state() == ResizeRun.State.FAILED ? 1 : 0))
-                .orElse(spec.incarnation() + 1);
-        long retentionMs = own.cluster.config().get(Setting.INPUT_RETENTION).toMillis();
-        for (int each = resizing == null ? spec.incarnation() + 1 : resizing.firstIncarnation();
-                each < end && System.nanoTime() - nextTidyingNs >= 0;
-                each++) {
+        for (int each : own.loop.view(leader -> leader.needs().spentLayouts(last.orElse(null), tidied))) {
+            if (System.nanoTime() - nextTidyingNs < 0) {
+                return;
+            }
             try {
-                int layout = each;
-                if (tidied.contains(each)
-                        || (each < spec.incarnation()
-                                && own.loop.view(leader -> leader.needs().keepsLayout(layout)))
-                        || (each == spec.incarnation()
-                                && own.loop.view(leader -> leader.needs().ledMs()) < retentionMs)
-                        || (each <= spec.incarnation()
-                                && !own.loop.view(leader -> leader.needs().standsAlone()))) {
-                    continue;
-                }
                 if (each == spec.incarnation()) {
                     steps.removeSavepoint(each);
                 } else {

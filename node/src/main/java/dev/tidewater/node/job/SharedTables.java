@@ -4,6 +4,7 @@ import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.savepoint.SavedJob;
+import dev.tidewater.core.table.TableCut;
 import dev.tidewater.core.table.TableFold;
 import dev.tidewater.core.table.TableProgress;
 import dev.tidewater.core.table.TableState;
@@ -47,18 +48,12 @@ public final class SharedTables {
     /// The tables as they were just before a time, in the form that a savepoint holds.
     /// A job that is down settles no more, and the restored one goes on from where it had got.
     private byte[] savedAt(SavedJob saved, List<Long> setBacksMs) {
-        long timeMs = saved.timeMs();
-        TableFold fold = new TableFold(setBacksMs);
-        read(record ->
-                !fold.accept(record.offset(), record.value()) || fold.state().untilMs() < timeMs);
-        if (fold.state().untilMs() < timeMs && !saved.wasOffline()) {
+        TableCut cut = new TableCut(saved.timeMs(), setBacksMs);
+        read(record -> cut.needsMoreAfter(record.offset(), record.value()));
+        if (!cut.isSettled() && !saved.wasOffline()) {
             throw new UserError("the shared tables have not been settled up to its time; see `tidewater status`");
         }
-        return TableUpdate.whole(
-                        TableUpdate.Made.TIMELESS,
-                        0,
-                        fold.state().cutAt(Math.min(timeMs, fold.state().untilMs())))
-                .encode();
+        return cut.whole().encode();
     }
 
     private void read(Predicate<LogRecord> goesOn) {

@@ -1,0 +1,34 @@
+package dev.tidewater.core.table;
+
+import dev.tidewater.core.log.Slice;
+import java.util.List;
+
+/// Finds in the table log what the shared tables held just before a time, which is what a savepoint keeps of them.
+public final class TableCut {
+    private final long timeMs;
+    private final TableFold fold;
+
+    /// Takes the times to which the job has been set back, in order.
+    public TableCut(long timeMs, List<Long> setBacksMs) {
+        this.timeMs = timeMs;
+        this.fold = new TableFold(setBacksMs);
+    }
+
+    /// Takes the log's next record.
+    public boolean needsMoreAfter(long offset, Slice value) {
+        return !fold.accept(offset, value) || !isSettled();
+    }
+
+    /// Whether the log has reached the time.
+    public boolean isSettled() {
+        return fold.state().untilMs() >= timeMs;
+    }
+
+    /// The tables at that time, or as far as they are settled.
+    public TableUpdate whole() {
+        return TableUpdate.whole(
+                TableUpdate.Made.TIMELESS,
+                0,
+                fold.state().cutAt(Math.min(timeMs, fold.state().untilMs())));
+    }
+}
