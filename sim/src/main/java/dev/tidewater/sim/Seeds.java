@@ -1,6 +1,7 @@
 package dev.tidewater.sim;
 
 import dev.tidewater.sim.Simulation.Tally;
+import dev.tidewater.sim.whole.WholeRun;
 import dev.tidewater.sim.world.Violation;
 import java.io.PrintStream;
 import java.util.ArrayList;
@@ -63,6 +64,10 @@ public final class Seeds {
     }
 
     private static Tally play(long seed, @Nullable PrintStream trace) {
+        if (seed >= WholeRun.FIRST_SEED) {
+            new WholeRun(seed, trace).run();
+            return Tally.NONE;
+        }
         if (seed % 23 == 9) {
             playNewJob(Scenario.drawForRecords(seed), trace);
         }
@@ -130,7 +135,7 @@ public final class Seeds {
     }
 
     public static void main(String[] args) {
-        if (args.length < 1 || args.length > 5 || !List.of(args).stream().allMatch(arg -> arg.matches("[0-9]{1,9}"))) {
+        if (args.length < 1 || args.length > 5 || !List.of(args).stream().allMatch(arg -> arg.matches("[0-9]{1,10}"))) {
             System.err.println(USAGE);
             System.exit(2);
         }

@@ -17,6 +17,7 @@ final class SlowVersions implements VersionLoader {
     private final World world;
     private final Dice dice;
     private final Map<String, Long> readyNs = new HashMap<>();
+    private final Map<JobVersion, Graph> loaded = new HashMap<>();
 
     SlowVersions(World world, long writer) {
         this.world = world;
@@ -27,7 +28,7 @@ final class SlowVersions implements VersionLoader {
     public @Nullable Graph find(JobVersion version) {
         long nowNs = world.scheduler().nowNs();
         return readyNs.computeIfAbsent(version.id(), _ -> nowNs + dice.scale(MS, 2 * SECOND)) <= nowNs
-                ? Editions.of(world.layout(), version)
+                ? loaded.computeIfAbsent(version, _ -> Editions.of(world.layout(), version))
                 : null;
     }
 }

@@ -98,6 +98,9 @@ public final class Ledgers {
     }
 
     private void onSinkRecord(SimPartition sink, Stored stored) {
+        if (stored.payload().headers().containsKey(OutputPosition.RESTORED_HEADER)) {
+            return;
+        }
         OutputPosition position =
                 OutputPosition.read(Slice.of(stored.payload().headers().get(OutputPosition.HEADER)));
         Stage stage = layout.stage(position.stage());

@@ -19,6 +19,7 @@ import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.sim.whole.WholeJob;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -42,6 +43,7 @@ public final class Editions {
         Graph graph = switch (version.id()) {
             case JobVersion.FIRST_ID -> layout.graph();
             case "ANY", "JAVA" -> declaring(layout.graph(), Partitioning.valueOf(version.id()));
+            case String id when WholeJob.isId(id) -> WholeJob.editionOf(layout.graph(), id);
             case String id when Shapes.isId(id) -> Shapes.changeTo(layout, id).next();
             default -> of(layout.graph(), Integer.parseInt(version.id()));
         };

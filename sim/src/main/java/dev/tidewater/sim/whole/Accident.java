@@ -1,0 +1,85 @@
+package dev.tidewater.sim.whole;
+
+import static dev.tidewater.sim.world.Scheduler.SECOND;
+
+import dev.tidewater.core.coordinator.losses.Recovery;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Topic;
+import dev.tidewater.sim.log.SimPartition;
+import dev.tidewater.sim.world.Dice;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/// Takes some partitions, or all, back to where they ended when this was made, and has the operator accept that.
+final class Accident {
+    /// A loss of newer records may go unnoticed, if every process that saw them dies.
+    private static final long STORED_WITHIN_NS = 5 * SECOND;
+
+    private final Deployment job;
+    private final Dice dice;
+    private final Map<Partition, Long> backup;
+
+    Accident(Deployment job, Dice dice) {
+        this.job = job;
+        this.dice = dice;
+        this.backup = job.world().brokers().partitions().stream()
+                .collect(Collectors.toMap(SimPartition::name, SimPartition::end));
+        job.note("the logs are backed up");
+    }
+
+    void happen() {
+        job.awaitRunning();
+        job.await("there is something to lose", () -> !grown().isEmpty());
+        List<SimPartition> victims = someOf(grown());
+        job.pass(STORED_WITHIN_NS);
+        int before = job.logbook().acceptances();
+        job.note(victims + " go back");
+        victims.forEach(victim -> job.world().brokers().goBack(victim, endOf(victim)));
+        if (dice.chance(0.5)) {
+            job.suffer();
+        }
+        job.pass(dice.scale(1, 12) * SECOND);
+        long calmNs = job.world().scheduler().nowNs() + dice.oneOf(0, 5) * SECOND;
+        job.await("the loss is accepted", () -> {
+            job.command("accept-loss", leader -> leader.acceptLosses(Recovery.GO_BACK));
+            if (job.world().scheduler().nowNs() < calmNs) {
+                job.suffer();
+            }
+            return job.logbook().acceptances() > before && job.logbook().open().isEmpty();
+        });
+    }
+
+    private List<SimPartition> someOf(List<SimPartition> grown) {
+        List<SimPartition> inputs = grown.stream()
+                .filter(each -> List.of(WholeJob.ORDERS, WholeJob.PARCELS, WholeJob.ACCOUNTS)
+                        .contains(each.name().topic()))
+                .toList();
+        return dice.chance(0.25)
+                ? grown
+                : Stream.generate(() -> dice.pick(inputs.isEmpty() || dice.chance(0.6) ? grown : inputs))
+                        .limit(dice.between(1, 3))
+                        .distinct()
+                        .toList();
+    }
+
+    /// The shared table's topic is left out, since results stand that rest on what it loses.
+    private List<SimPartition> grown() {
+        Layout layout = job.cluster().recorded();
+        Set<String> topics = Stream.concat(
+                        layout.topics().stream().map(Topic::name), Stream.of(WholeJob.PARCELS, WholeJob.ACCOUNTS))
+                .filter(topic -> !topic.equals(layout.pulse().topic()))
+                .collect(Collectors.toSet());
+        return job.world().brokers().partitions().stream()
+                .filter(each -> topics.contains(each.name().topic())
+                        && !each.recordsFrom(endOf(each)).isEmpty())
+                .toList();
+    }
+
+    private long endOf(SimPartition partition) {
+        return backup.getOrDefault(partition.name(), 0L);
+    }
+}

@@ -1,0 +1,339 @@
+package dev.tidewater.sim.whole;
+
+import static dev.tidewater.sim.world.Scheduler.MS;
+import static dev.tidewater.sim.world.Scheduler.SECOND;
+
+import dev.tidewater.api.Partitioning;
+import dev.tidewater.core.coordinator.Coordinator;
+import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.resize.ResizeRun;
+import dev.tidewater.core.resize.Sizes;
+import dev.tidewater.sim.cluster.Cluster;
+import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.cluster.World;
+import dev.tidewater.sim.fault.Fault;
+import dev.tidewater.sim.fault.Operator;
+import dev.tidewater.sim.fault.Sleeps;
+import dev.tidewater.sim.log.SimPartition;
+import dev.tidewater.sim.world.Dice;
+import dev.tidewater.sim.world.Machine;
+import dev.tidewater.sim.world.Scheduler;
+import dev.tidewater.sim.world.Violation;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/// A run in which [WholeJob] goes through a few [Event]s in any order, under faults and while its producers go on. It
+/// has one rule, which is [StandingOutputIsRight].
+public final class WholeRun {
+    /// The seeds from this one on are of this kind.
+    public static final long FIRST_SEED = 1_000_000_000;
+
+    public enum Event {
+        MOVES,
+        UPGRADE,
+        /// An input breaks the job's code, or hangs until the leader skips it.
+        SKIP,
+        /// One clock is wrong until the next event has ended.
+        WRONG_CLOCK,
+        RESIZE,
+        RESTORE,
+        /// Logs go back, perhaps to before earlier events, but not to before the job's first restore point.
+        LOSS,
+        /// Logs go back to where they ended when the job was created or restored. No seed draws this.
+        LOSS_SINCE_START
+    }
+
+    private static final List<Event> DRAWN = List.of(
+            Event.MOVES,
+            Event.UPGRADE,
+            Event.UPGRADE,
+            Event.SKIP,
+            Event.WRONG_CLOCK,
+            Event.RESIZE,
+            Event.RESIZE,
+            Event.RESTORE,
+            Event.LOSS,
+            Event.LOSS,
+            Event.LOSS);
+
+    /// The reference goes by the true time, and no input can make a restored job's first checkpoint again.
+    private static final Set<Fault> LEFT_OUT = Set.of(
+            Fault.CLOCK_STEP,
+            Fault.BROKER_CLOCK_STEP,
+            Fault.WRONG_CLOCK,
+            Fault.DAMAGED_STORE,
+            Fault.STORE_PUT_BACK,
+            Fault.CORRUPT_CHECKPOINT);
+
+    private static final long SETTLES_WITHIN_NS = 120 * SECOND;
+
+    private final Dice dice;
+    private final Scheduler scheduler;
+    private final List<Event> events;
+    private final Partitioning partitioning;
+    private final Producers producers;
+    private final Deployment job;
+
+    /// The code's editions, by the time from which the operator has been told that each is in force.
+    private final NavigableMap<Long, Integer> editions = new TreeMap<>(Map.of(0L, 0));
+
+    private int lastEdition;
+    private Accident sinceStart;
+    private @Nullable Accident accident;
+    private Runnable setClockRight = () -> {};
+
+    /// Tells the story of the run to `trace`, if there is one.
+    public WholeRun(long seed, @Nullable PrintStream trace) {
+        this(seed, eventsOf(seed), trace);
+    }
+
+    /// The same with given events, for which the seed draws the rest.
+    public WholeRun(long seed, List<Event> events, @Nullable PrintStream trace) {
+        this.events = events;
+        dice = new Dice(seed).split();
+        scheduler = new Scheduler(trace);
+        partitioning = dice.pick(List.of(Partitioning.ANY, Partitioning.JAVA));
+        Setup setup = drawSetup();
+        World world =
+                World.of(new Layout(new WholeJob(0, partitioning).graph(), drawSpec()), setup, scheduler, dice.split());
+        List<Fault> usual = Arrays.stream(Fault.values())
+                .filter(fault -> !LEFT_OUT.contains(fault) && !Sleeps.KINDS.contains(fault))
+                .toList();
+        List<Fault> faults = Stream.generate(() -> dice.pick(usual))
+                .limit(dice.oneOf(0, 2, 4, 6, 20))
+                .toList();
+        scheduler.note(() -> "WHOLE %s under %s; %s, %s, %s"
+                .formatted(events, faults, partitioning, world.layout().spec(), setup));
+        producers = new Producers(world, dice.split(), partitioning == Partitioning.JAVA);
+        job = new Deployment(world, dice.split(), faults);
+        sinceStart = new Accident(job, dice);
+    }
+
+    public static List<Event> eventsOf(long seed) {
+        Dice dice = new Dice(~seed).split();
+        return Stream.generate(() -> dice.pick(DRAWN)).limit(dice.between(2, 6)).toList();
+    }
+
+    /// Where there are losses, restore points have to reach back over the whole run.
+    private Setup drawSetup() {
+        Setup setup = dice.chance(0.5)
+                ? Setup.draw(dice)
+                : Setup.standard(dice.between(2, 3), 1)
+                        .withCheckpointInterval(dice.scale(500, 20_000))
+                        .withStandbys(dice.below(2));
+        return (events.contains(Event.LOSS)
+                        ? setup.withInputRetention(Duration.ofHours(1).toMillis())
+                        : setup)
+                .withRealState();
+    }
+
+    private JobSpec drawSpec() {
+        int lanes = dice.between(1, 2);
+        int accounts = dice.between(1, 2);
+        return new JobSpec(
+                        lanes,
+                        lanes * dice.oneOf(1, 2, 4),
+                        1,
+                        dice.between(1, 3),
+                        "secret",
+                        Map.of(
+                                WholeJob.PARCELS,
+                                Collections.nCopies(dice.between(1, 2), 0L),
+                                WholeJob.ACCOUNTS,
+                                Collections.nCopies(accounts, 0L)))
+                .loading(Map.of(WholeJob.ACCOUNTS, Collections.nCopies(accounts, (long) dice.below(8))));
+    }
+
+    /// Throws if the rule is broken, if the job does not get through an event, or if the code under test throws.
+    public void run() {
+        try (job) {
+            job.await(
+                    "there is output",
+                    () -> job.world().brokers().partitions(WholeJob.STIRRED).stream()
+                            .anyMatch(sink -> !sink.records().isEmpty()));
+            producers.startChangingRates();
+            job.suffer();
+            for (Event event : events) {
+                if ((accident == null || dice.chance(0.2)) && job.hasRestorePoint()) {
+                    accident = new Accident(job, dice);
+                }
+                job.note(event.name());
+                play(event);
+                if (dice.chance(0.7)) {
+                    job.suffer();
+                }
+                if (event != Event.WRONG_CLOCK) {
+                    setClockRight.run();
+                }
+            }
+            setClockRight.run();
+            job.pass(3 * SECOND);
+            producers.end();
+            judge();
+        }
+    }
+
+    private void play(Event event) {
+        switch (event) {
+            case MOVES -> move();
+            case UPGRADE -> upgrade();
+            case SKIP -> {
+                long value = dice.chance(0.6) ? WholeJob.HANGS : WholeJob.BREAKS;
+                scheduler.after(dice.scale(10, 10_000) * MS, () -> producers.plant(value));
+            }
+            case WRONG_CLOCK -> setOneClockWrong();
+            case RESIZE -> resize();
+            case RESTORE -> {
+                begin(new Replacement(job, dice).replaceBy(new WholeJob(++lastEdition, partitioning)));
+                sinceStart = new Accident(job, dice);
+                accident = null;
+            }
+            case LOSS -> lose();
+            case LOSS_SINCE_START -> sinceStart.happen();
+        }
+    }
+
+    private void lose() {
+        if (accident == null) {
+            job.await("there is a restore point", job::hasRestorePoint);
+            accident = new Accident(job, dice);
+            job.suffer();
+        }
+        accident.happen();
+        if (dice.chance(0.8)) {
+            accident = new Accident(job, dice);
+        }
+    }
+
+    /// The newest edition replaces any that has not begun by its time.
+    private void begin(long fromMs) {
+        editions.tailMap(fromMs).clear();
+        editions.put(fromMs, lastEdition);
+    }
+
+    private void move() {
+        Operator operator = new Operator(job.cluster(), false);
+        operator.start(3 * SECOND);
+        job.suffer();
+        job.pass(4 * SECOND);
+        job.await("no worker is left draining", () -> {
+            operator.tidyUp();
+            return job.view(leader -> leader.status().workers().stream().noneMatch(StatusView.WorkerView::draining))
+                    .orElse(false);
+        });
+    }
+
+    /// A lane that hears of a version late begins it late, so no fault strikes until all have heard.
+    private void upgrade() {
+        String id = WholeJob.idOf(++lastEdition);
+        Supplier<Optional<JobVersion>> recorded = () ->
+                job.view(WholeRun::newestVersion).filter(version -> version.id().equals(id));
+        job.awaitRunning();
+        job.pass(3 * SECOND);
+        job.await("the upgrade is recorded", () -> {
+            if (recorded.get().isPresent()) {
+                return true;
+            }
+            job.view(WholeRun::newestVersion)
+                    .ifPresent(newest -> job.command(
+                            "upgrade", leader -> leader.upgrade(newest.number() + 1, id, scheduler.wallMs() + 5_000)));
+            return false;
+        });
+        begin(recorded.get().orElseThrow().fromMs());
+        job.pass(2 * SECOND);
+    }
+
+    private static JobVersion newestVersion(Coordinator leader) {
+        return JobVersion.newestOf(leader.status().upgrades().versions());
+    }
+
+    /// It is a node's, or that of a broker which leads some of the partitions that only the job writes to.
+    private void setOneClockWrong() {
+        setClockRight.run();
+        long aheadMs =
+                dice.oneOf(1, 1, -1) * dice.scale(3_000, Duration.ofDays(10).toMillis());
+        if (dice.chance(0.6)) {
+            Machine machine = dice.pick(job.cluster().nodes()).machine();
+            job.note("the clock of %s is %d ms ahead".formatted(machine, aheadMs));
+            machine.setSkewMs(aheadMs);
+            setClockRight = () -> machine.setSkewMs(0);
+        } else {
+            List<SimPartition> led = job.world().brokers().partitions().stream()
+                    .filter(partition -> !producers.writeTo(partition.name().topic()) && dice.chance(0.3))
+                    .toList();
+            job.note("the clock of %s is %d ms ahead".formatted(led, aheadMs));
+            led.forEach(partition -> partition.setClock(trueMs -> trueMs + aheadMs));
+            setClockRight = () -> led.forEach(partition -> partition.setClock(LongUnaryOperator.identity()));
+        }
+    }
+
+    /// Faults come in bursts, of which one is aimed at the takeover. One that is cancelled or fails is asked for again.
+    private void resize() {
+        job.await("the last upgrade has begun", () -> scheduler.wallMs() > editions.lastKey());
+        Cluster former = job.cluster();
+        JobSpec spec = former.recorded().spec();
+        int lanes = spec.lanes() * (spec.lanes() > 2 ? 1 : dice.between(1, 2));
+        int exchangeLanes = spec.exchangeLanes() * (spec.exchangeLanes() > 1 ? 1 : dice.oneOf(1, 1, 2));
+        Sizes sizes = new Sizes(
+                lanes,
+                lanes * dice.between(1, 4),
+                exchangeLanes,
+                (spec.exchangeBins() / exchangeLanes + 1) * exchangeLanes);
+        long calmNs = scheduler.nowNs() + dice.between(0, 30) * SECOND;
+        job.expectResize();
+        job.await("the resize has taken over", () -> {
+            if (!job.cluster().equals(former)) {
+                return true;
+            }
+            boolean isWild = scheduler.nowNs() < calmNs;
+            boolean cancels = isWild && dice.chance(0.01);
+            job.command(
+                    "resize",
+                    leader -> cancels
+                            ? leader.resizes().cancel()
+                            : leader.resizes().begin(sizes));
+            boolean isNear = job.view(leader -> leader.resizes().view())
+                    .map(ResizeRun::pause)
+                    .filter(pause -> !pause.isRehearsal() && pause.wallMs() - scheduler.wallMs() < 500)
+                    .isPresent();
+            if (isWild && dice.chance(isNear ? 0.7 : 0.05)) {
+                job.suffer();
+            }
+            return false;
+        });
+    }
+
+    /// All timers and windows are due within ten seconds of the last input. Nothing more may come afterwards.
+    private void judge() {
+        RightOutput right = new RightOutput(producers::survivors, editions);
+        long deadlineNs = scheduler.nowNs() + SETTLES_WITHIN_NS;
+        do {
+            job.pass(5 * SECOND);
+        } while (differenceFrom(right).isPresent() && scheduler.nowNs() < deadlineNs);
+        job.pass(5 * SECOND);
+        differenceFrom(right).ifPresent(difference -> {
+            throw new Violation(StandingOutputIsRight.class, "after %s, %s; %s".formatted(events, difference, job));
+        });
+    }
+
+    private Optional<String> differenceFrom(RightOutput right) {
+        return job.standings()
+                .map(standings -> new StandingOutputIsRight(job.world().brokers(), standings).differenceFrom(right))
+                .orElse(Optional.of("no leader gives the counts"));
+    }
+}
