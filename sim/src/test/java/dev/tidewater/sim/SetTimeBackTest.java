@@ -184,6 +184,29 @@ class SetTimeBackTest {
         }
     }
 
+    @Test
+    void aStampThatIsFirstOverruledAfterTheCeilingHoldsNothingUp() {
+        try (ClockScene scene = running(Formats.NEWEST)) {
+            scene.sendFor(20);
+            leap(scene);
+            Runnable mend = scene.world
+                    .network()
+                    .cut((from, to) -> scene.cluster.workers().stream()
+                            .map(Node::machine)
+                            .anyMatch(worker -> (worker.equals(to) && scene.source.equals(from))
+                                    || (worker.equals(from) && scene.source.equals(to))));
+            scene.source.setClock(trueMs -> trueMs + 2 * EIGHT_DAYS_MS);
+            scene.sendFor(1);
+            assertThat(setTimeBack(scene)).isCompleted();
+            scene.source.setClock(trueMs -> trueMs);
+            mend.run();
+            scene.sendFor(5);
+            scene.pass(60);
+
+            assertThat(scene.answered().stream().distinct()).isEqualTo(scene.sent());
+        }
+    }
+
     private static void leap(ClockScene scene) {
         scene.world.scheduler().stepWallClocks(EIGHT_DAYS_MS);
         scene.sendFor(2);

@@ -20,6 +20,12 @@ final class RuledRecords implements AutoCloseable {
         this.records = new ReadAhead(log, partition, Log.Isolation.COMMITTED, quantum);
     }
 
+    /// The earliest time by which an overruled record is known to have arrived. If the job was down then, the ruling's
+    /// own time would be far too late.
+    long nextSoundMs(long offset, Control.Ruling ruling) {
+        return Math.min(ruling.timeMs(), firstMs(offset, ruling, stampMs -> stampMs <= ruling.timeMs()));
+    }
+
     /// The first broker's stamp after an offset that passes a test, or [#NONE], or [#UNKNOWN] while it has to wait.
     long firstMs(long offset, Control.Ruling ruling, LongPredicate test) {
         if (!ruling.equals(searchedUnder)) {

@@ -51,6 +51,8 @@ final class Stamps implements AutoCloseable {
 
     private final RuledRecords forSoundStamps;
     private final RuledRecords forLaterStamps;
+    /// A record may need a search under its ruling and then one under a ceiling, which must not undo the first.
+    private final RuledRecords forCeilings;
     /// Those that `forSettlers` has passed, in their order.
     private final Deque<Settler> settlers = new ArrayDeque<>();
 
@@ -62,6 +64,7 @@ final class Stamps implements AutoCloseable {
     private long datedMs;
     private boolean areDistrusted;
     private boolean wasLastOld;
+    private boolean hasSearched;
     private long confirmedOffset = -1;
     private long askedBefore = Offsets.BEFORE_ALL;
     private long askedMs = Long.MIN_VALUE / 2;
@@ -74,6 +77,7 @@ final class Stamps implements AutoCloseable {
         this.partition = context.layout().stage(lane.stage()).partition(lane.index());
         this.forSettlers = new ReadAhead(context.log(), partition, Log.Isolation.REPLICATED, quantum);
         this.forSoundStamps = new RuledRecords(context.log(), partition, quantum);
+        this.forCeilings = new RuledRecords(context.log(), partition, quantum);
         this.forLaterStamps = new RuledRecords(context.log(), partition, quantum);
     }
 
@@ -108,14 +112,14 @@ final class Stamps implements AutoCloseable {
         wasLastOld = isBehind(record, presentMs)
                 && (!record.key().isNull() || record.value().isNull());
         forSettlers.closeIfAtOrBefore(record.offset() + 1);
-        forSoundStamps.close();
-        forLaterStamps.close();
+        if (hasSearched) {
+            endSearches();
+        }
         return true;
     }
 
     /// For a cursor at its lane's end. If the last event or tick was old when it came, the broker's clock may be losing
-    /// time
-    /// in small steps, which a ruling would show.
+    /// time in small steps, which a ruling would show.
     void onEnd(long position) {
         if (wasLastOld && mayAskAgain()) {
             askForRuling(position);
@@ -143,12 +147,13 @@ final class Stamps implements AutoCloseable {
     @Nullable
     LogRecord dated(LogRecord record, long largestMs, int rules) {
         if (record.offset() != datedOffset) {
+            hasSearched = true;
             boolean corrects = rules >= Rules.SIXTH;
             long timeMs = corrects || (rules == Rules.FIFTH && isAhead(record, largestMs))
                     ? timeOf(record, largestMs, corrects)
                     : record.timestampMs();
             if (rewinds.ceilingBelow(timeMs, record.offset()) instanceof Rollback.Ceiling(long topMs, long before)) {
-                timeMs = nextSoundMs(record.offset(), new Control.Ruling(topMs, before));
+                timeMs = forCeilings.nextSoundMs(record.offset(), new Control.Ruling(topMs, before));
             }
             if (timeMs == UNKNOWN) {
                 return null;
@@ -175,7 +180,7 @@ final class Stamps implements AutoCloseable {
         } else if (isBorneOut(record, ruling.timeMs())) {
             timeMs = record.timestampMs();
         } else {
-            timeMs = own != null ? ruling.timeMs() : nextSoundMs(record.offset(), ruling);
+            timeMs = own != null ? ruling.timeMs() : forSoundStamps.nextSoundMs(record.offset(), ruling);
         }
         areDistrusted |= corrects && timeMs != UNKNOWN;
         return timeMs;
@@ -285,12 +290,6 @@ final class Stamps implements AutoCloseable {
         context.time().askForRuling(lane, beforeOffset);
     }
 
-    /// The earliest time by which an overruled record is known to have arrived. If the job was down then, the ruling's
-    /// own time would be far too late.
-    private long nextSoundMs(long offset, Control.Ruling ruling) {
-        return Math.min(ruling.timeMs(), forSoundStamps.firstMs(offset, ruling, stampMs -> stampMs <= ruling.timeMs()));
-    }
-
     /// Takes in what a cursor at the same place knows, which may have begun the next record.
     void absorb(Stamps other) {
         if (other.datedOffset > datedOffset) {
@@ -302,6 +301,12 @@ final class Stamps implements AutoCloseable {
     @Override
     public void close() {
         forSettlers.close();
+        endSearches();
+    }
+
+    private void endSearches() {
+        hasSearched = false;
+        forCeilings.close();
         forLaterStamps.close();
         forSoundStamps.close();
     }
