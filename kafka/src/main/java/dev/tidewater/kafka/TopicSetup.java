@@ -325,6 +325,14 @@ public final class TopicSetup {
         return topics;
     }
 
+    /// A job deals with the growth of a source that it has recorded, and so has to be able to start.
+    private boolean mayHaveGrown(Topic topic) {
+        return topic.use() == Topic.Use.SINK
+                || topic.use() == Topic.Use.LEDGER
+                || (kafka.config().growing().contains(topic.name())
+                        && kafka.config().topics().containsKey(topic.name()));
+    }
+
     public TopicState inspect(Topic topic, Durability durability) {
         TopicDescription described = kafka.describe(topic.name());
         ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic.name());
@@ -334,10 +342,7 @@ public final class TopicSetup {
         int replicas = described.partitions().getFirst().replicas().size();
         List<String> faults = TopicSettings.faults(topic, durability, replicas, settings);
         int partitions = described.partitions().size();
-        if (partitions < topic.partitions()
-                || (partitions > topic.partitions()
-                        && topic.use() != Topic.Use.SINK
-                        && topic.use() != Topic.Use.LEDGER)) {
+        if (partitions < topic.partitions() || (partitions > topic.partitions() && !mayHaveGrown(topic))) {
             faults.addFirst("it has " + partitions + " partitions, and must have " + topic.partitions());
         }
         ConfigEntry retention = settings.get(TopicConfig.RETENTION_MS_CONFIG);

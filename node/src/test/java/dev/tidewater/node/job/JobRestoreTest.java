@@ -287,6 +287,16 @@ class JobRestoreTest {
 
     /// A resize leaves a job in the same shape as the first restore does.
     @Test
+    void aJobWhoseSourceHasGrownCanBeStarted() throws IOException {
+        Config config = config("grown", "List");
+        JobRecord job = JobCreation.ensure(config, _ -> {});
+        String source = job.layout(JobCode.load(config), config).stage(0).topic();
+        new TopicSetup(kafka).grow(List.of(new Topic(source, 3, Topic.Use.SOURCE)));
+
+        assertThat(JobCreation.ensure(config, _ -> {})).isEqualTo(job);
+    }
+
+    @Test
     void aCompactedSinkKeepsItsPartitionsUnderAnyMultipleOfItsLanes() throws IOException {
         Config config = config("kept", "List").with(Map.of("param.compacted", "yes"));
         String first = save(config, JobCreation.ensure(config, _ -> {}), "kept-first", 0L, 0);
