@@ -55,6 +55,10 @@ final class CallWatch {
         return isHungry;
     }
 
+    Thread thread() {
+        return guard.caller.thread();
+    }
+
     boolean isOver() {
         return !guard.owner.isAlive();
     }
@@ -137,7 +141,11 @@ final class CallWatch {
         if (!isOrdinary() && !rivals.isEmpty() && spentNs < 2 * limits.time().toNanos()) {
             return; // A second try would be parked, so a call that may be holding it up gets to hang first.
         }
-        String why = "it had not ended after " + spentNs / 1_000_000 + " ms of its time";
+        String why = "it had not ended after " + spentNs / 1_000_000 + " ms of its time"
+                + guard.earlierTasks
+                        .obstacle(spentNs)
+                        .map(task -> Hang.BEHIND_TASK + task.getName())
+                        .orElse("");
         isReplaced = guard.giveUp(new Hang(why, Failure.textOf(stack)));
         if (isReplaced) {
             rivals.forEach(CallWatch::giveUpAlong);

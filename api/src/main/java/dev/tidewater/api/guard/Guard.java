@@ -24,6 +24,7 @@ public final class Guard {
     /// Null outside a worker.
     volatile @Nullable JobProcess process;
 
+    volatile EarlierTasks earlierTasks = EarlierTasks.NONE;
     volatile Limits limits = Limits.USUAL;
     volatile @Nullable LimitExceeded stop;
     volatile long timedNs = System.nanoTime() - TIMED_LATELY_NS;
@@ -141,7 +142,15 @@ public final class Guard {
         return own == null || own.turn.tryAcquire();
     }
 
+    /// Looks for work that the job has under way, which a hang during this turn then names. It takes a while.
+    public void noteEarlierTasks() {
+        if (process != null) {
+            earlierTasks = EarlierTasks.find();
+        }
+    }
+
     public void endTurn() {
+        earlierTasks = EarlierTasks.NONE;
         JobProcess own = process;
         if (own != null) {
             own.turn.release();

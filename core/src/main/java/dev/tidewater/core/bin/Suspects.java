@@ -137,6 +137,9 @@ public final class Suspects {
         attemptUnderWay = suspect.attempt;
         step.waitsForCells = suspect.isStuck();
         try {
+            if (suspect.isStuck()) {
+                step.guard.noteEarlierTasks();
+            }
             return Failure.ofGenerous(suspect.retryTime, step.guard, afresh(call));
         } finally {
             step.waitsForCells = false;

@@ -66,8 +66,7 @@ class ParkedBinsTest {
                 .hasMessageContaining("no stuck input");
     }
 
-    @Test
-    void anUnattendedLeaderSkipsAfterTheSecondTryAndNotBefore() {
+    private void leaveUnattended() {
         CoordinatorSettings usual = CoordinatorSettings.DEFAULT;
         rig = new Rig(
                 rig.layout,
@@ -84,6 +83,21 @@ class ParkedBinsTest {
         rig.startCoordinator("c0");
         rig.startWriter("w0");
         rig.run(2_000);
+    }
+
+    @Test
+    void anUnattendedLeaderSparesAnInputThatHungBehindAnEarlierTask() {
+        leaveUnattended();
+        hang(0);
+        hang(1, "it had not ended, and may have waited for an earlier task of the job on the thread pool-1");
+
+        assertThat(rig.records(LedgerRecord.Skip.class)).isEmpty();
+        assertThat(view().state()).isEqualTo(StuckView.State.PARKED);
+    }
+
+    @Test
+    void anUnattendedLeaderSkipsAfterTheSecondTryAndNotBefore() {
+        leaveUnattended();
         hang(0);
         hang(0);
         assertThat(rig.records(LedgerRecord.Skip.class)).isEmpty();
@@ -105,8 +119,12 @@ class ParkedBinsTest {
     }
 
     private void hang(int attempt) {
+        hang(attempt, "it waited");
+    }
+
+    private void hang(int attempt, String why) {
         HungCall.Name name = new HungCall.Name(9, "offset 9 of in-1", "van-7", 9);
-        HungCall.Symptom symptom = new HungCall.Symptom("it waited", "Job.read\nJob.onEvent");
+        HungCall.Symptom symptom = new HungCall.Symptom(why, "Job.read\nJob.onEvent");
         LedgerCodec.append(
                 new MemoryLog(rig.topics, 99, rig.clock).appender(rig.layout.ledger(LANE)),
                 new LedgerRecord.Hung(

@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.lanes;
 
+import dev.tidewater.api.guard.Hang;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.runtime.StuckPolicy;
 import dev.tidewater.core.coordinator.view.StuckView;
@@ -167,7 +168,10 @@ public final class ParkedBins {
         }
         if (policy == StuckPolicy.SKIP) {
             for (Found found : all().toList()) {
-                if (found.input().phase() == Phase.PARKED && found.lane().isSettled() && takesOrders(found.lane())) {
+                if (found.input().phase() == Phase.PARKED
+                        && !Hang.mayBeHeldUp(found.input().call().hang().why())
+                        && found.lane().isSettled()
+                        && takesOrders(found.lane())) {
                     found.lane().skip(found.input().id(), false);
                 }
             }

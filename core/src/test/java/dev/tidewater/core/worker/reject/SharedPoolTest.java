@@ -10,6 +10,7 @@ import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Params;
 import dev.tidewater.api.guard.Guard;
+import dev.tidewater.api.guard.Hang;
 import dev.tidewater.api.guard.InputId;
 import dev.tidewater.api.guard.JobProcess;
 import dev.tidewater.api.guard.ShortLimits;
@@ -42,6 +43,8 @@ class SharedPoolTest {
     private long writers;
 
     private final List<String> parked = new CopyOnWriteArrayList<>();
+    /// Those of them that `stuck-inputs = skip` leaves to an operator.
+    private final List<String> excused = new CopyOnWriteArrayList<>();
 
     private record Lane(List<String> inputs, List<LedgerRecord> records) {}
 
@@ -50,6 +53,7 @@ class SharedPoolTest {
         run(false, "good-1", "good-2", "bad-1", "bad-2");
 
         assertThat(parked).containsExactlyInAnyOrder("bad-1", "bad-2");
+        assertThat(excused).isEmpty();
         assertThat(output).containsExactlyInAnyOrder("good-1", "good-2");
     }
 
@@ -82,6 +86,7 @@ class SharedPoolTest {
         run(false, "forgets good");
 
         assertThat(parked).containsExactly("good");
+        assertThat(excused).containsExactly("good");
         assertThat(rejects).isEmpty();
     }
 
@@ -154,6 +159,9 @@ class SharedPoolTest {
     private void onHung(Lane lane, HungCall call) {
         InputId input = requireNonNull(call.input());
         String key = requireNonNull(call.name()).key();
+        if (Hang.mayBeHeldUp(call.hang().why())) {
+            excused.add(key);
+        }
         if (call.attempt() == 0) {
             lane.records.add(new LedgerRecord.Retry(1, input, 1_000));
         } else if (parked.add(key) && isBad(key)) {
@@ -197,8 +205,15 @@ class SharedPoolTest {
         private String pass(String value) {
             StringBuilder buffer = buffers.get().append(value);
             switch (value.split("-", -1)[0]) {
-                case "bad" -> await(CompletableFuture.runAsync(() -> spinUntil(end), pool));
-                case "forgets" -> pool.execute(() -> spinUntil(end));
+                case "bad" -> await(CompletableFuture.runAsync(InJar.task(() -> spinUntil(end)), pool));
+                case "forgets" -> {
+                    CompletableFuture<Boolean> begun = new CompletableFuture<>();
+                    pool.execute(InJar.task(() -> {
+                        begun.complete(true);
+                        spinUntil(end);
+                    }));
+                    begun.join();
+                }
                 case "fills" -> throw new OutOfMemoryError("Java heap space");
                 case "spins" -> spinUntil(end);
                 default -> {
