@@ -12,6 +12,8 @@ A record can be copied to another lane, wait in an agenda, and be saved in a sav
 | Refuse an upgrade that first reads them | Exact, but a savepoint's waiting records have the same gap, so there would be no way to add them at all. |
 | Carry them when a version reads them, and say when one is missing | Chosen. The job gets an exception and never an empty list, so it cannot take a missing header for an absent one. |
 
+The sixth rules take the first option after all, since the third rejected good input ([J-6](bugs/J-6.md)).
+
 A bridge follows an upgrade by the clock, and its lanes by logical time. So a ferry goes on copying envelopes until its lanes are well past the last version that reads them.
 
 ## A chosen key

@@ -96,7 +96,7 @@ public final class Received<V> {
     }
 
     /// False if its headers have over 32 KiB. It is also false for a record that had been copied, and was waiting
-    /// for its time, when an upgrade or a restore first had the job call [KeyedStream#records].
+    /// for its time, under a version from before Tidewater 0.6.0 that did not call [KeyedStream#records].
     public boolean isWhole() {
         return envelope.headers() != null;
     }

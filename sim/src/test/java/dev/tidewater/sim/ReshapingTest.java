@@ -13,6 +13,7 @@ import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.workload.Shapes;
+import dev.tidewater.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -109,6 +110,19 @@ class ReshapingTest {
                 .allMatch(reason -> reason.contains("an unlucky hash"));
         assertThat(scene.output()).as("the sink that was removed").containsExactly("a 1");
         assertThat(scene.problems()).isEmpty();
+    }
+
+    @Test
+    @KnownBug(id = "J-6", failsWith = "version at this time has no")
+    void anAddedSourcesEarlyRecordIsNotRejected() {
+        IntStream.range(1, 3).forEach(this::reshape);
+        scene.cluster.extend(Shapes.wiredFor(scene.world.layout(), 3));
+        partitionOf("added.in").produce(new Stored.Payload(new byte[] {'k'}, new byte[] {'b'}, Map.of()));
+        reshape(3);
+
+        assertThat(partitionOf("job.rejects").records())
+                .map(reject -> new String(reject.payload().headers().get("tidewater.reason"), UTF_8))
+                .allMatch(reason -> reason.contains("an unlucky hash"));
     }
 
     @Test

@@ -123,6 +123,20 @@ class WholeRecordsTest {
     }
 
     @Test
+    void andOneThatWaitsWhileAnUpgradeBeginsToReadThem() {
+        try (Scene scene = running("bridged", 1)) {
+            var _ = scene.leader().upgrade(2, "1", 0); // This edition reads no envelopes.
+            scene.pass(700); // The bridge no longer provides for the version before it.
+            long aheadMs = scene.world.scheduler().wallMs() + 40_000;
+            scene.source.replay(0, aheadMs, traced("early"));
+            scene.pass(10);
+            var _ = scene.leader().upgrade(3, "4", 0);
+            scene.pass(50);
+            assertThat(headersSent(scene)).containsExactly("of early at " + aheadMs);
+        }
+    }
+
+    @Test
     void aCrashRepeatsNothingWhereCompactionSparesTheRestorePoints() {
         try (Scene scene = running("compacted", 1)) {
             Janitor.employ(scene.cluster, _ -> {});

@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/// What a producer's record has besides its key and value. It stays with the record only if the job reads it.
+/// What a producer's record has besides its key and value. It stays with the record if it [#isKept].
 ///
 /// @param headers null if they were not kept
 public record Envelope(long timestampMs, @Nullable Headers headers) {
@@ -28,6 +28,12 @@ public record Envelope(long timestampMs, @Nullable Headers headers) {
     public static Envelope of(long timestampMs, Headers headers) {
         boolean fits = headers.equals(Headers.NONE) || Codecs.encode(Headers.CODEC, headers).length <= MAX_HEADER_BYTES;
         return new Envelope(timestampMs, fits ? headers : null);
+    }
+
+    /// Whether a version of a job has them follow a source's records that are copied, or wait for their time. A later
+    /// version may be the one that runs those.
+    public static boolean isKept(Graph graph, int source) {
+        return graph.rules() >= Rules.SIXTH || isRead(graph, source);
     }
 
     /// Whether a version of a job reads those of the source with this id.

@@ -287,7 +287,7 @@ public final class BinRunner {
         keptCause.truncate(0);
         Entries.writeEventCause(keptCause, place.lane(), place.offset());
         Envelope envelope =
-                copied != null || programs.at(stampMs).readsEnvelopes ? envelopeOf(record, copied) : Envelope.NONE;
+                copied != null || programs.at(stampMs).keepsEnvelopes ? envelopeOf(record, copied) : Envelope.NONE;
         keep(bin, place.timeMs(), entry.set(keptCause), record.key(), record.value(), envelope);
         return true;
     }
@@ -646,7 +646,7 @@ public final class BinRunner {
     private void sendCopy(Bin bin, LogRecord record, long timeMs, long ownMs) {
         new Origin(lane, rewinds.originOffset(lane.index(), record.offset()), ownMs)
                 .write(scratch, signer, homeOf(record), record.key(), record.value());
-        if (programs.at(Math.max(timeMs, ownMs)).readsEnvelopes) {
+        if (programs.at(Math.max(timeMs, ownMs)).keepsEnvelopes) {
             Headers both = Headers.NONE
                     .with(Origin.HEADER, scratch.toArray())
                     .with(Envelope.HEADER, record.envelope().toBytes());

@@ -39,6 +39,7 @@ final class Program {
     final int version;
     final Layout layout;
     final boolean readsEnvelopes;
+    final boolean keepsEnvelopes;
     final @Nullable RecordOrder recordOrder;
     private final Step step;
     private final Suspects suspects;
@@ -75,6 +76,7 @@ final class Program {
         this.recordOrder = RecordOrder.of(layout);
         this.stage = stage;
         this.readsEnvelopes = Envelope.isRead(layout.graph(), stage.root());
+        this.keepsEnvelopes = Envelope.isKept(layout.graph(), stage.root());
         this.loader = layout.graph().loader();
         Node root = layout.graph().nodes().get(stage.root());
         keyCodec = root instanceof Node.Source source ? source.keyCodec() : ((Node.Exchange) root).keyCodec();

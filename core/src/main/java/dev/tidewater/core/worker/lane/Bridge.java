@@ -150,28 +150,28 @@ final class Bridge implements AutoCloseable {
         upgrades = all;
     }
 
-    /// Tells the ferry whether any version from the lanes' time on reads envelopes. Returns false while one that has
+    /// Tells the ferry whether any version from the lanes' time on keeps envelopes. Returns false while one that has
     /// begun by the clock is being loaded.
     private boolean settlesEnvelopes(Ferry running) {
-        boolean areRead = false;
+        boolean areKept = false;
         for (JobVersion version : upgrades.reversed()) {
             Graph found = context.versions().find(version);
             if (found == null && version.fromMs() <= context.presentMs()) {
                 return false;
             }
-            areRead |= found != null && readsEnvelopes(found);
+            areKept |= found != null && keepsEnvelopes(found);
             if (version.fromMs() <= ledger.bridged().timeMs() - LATE_NEWS_MS) {
-                running.copyEnvelopes(areRead);
+                running.copyEnvelopes(areKept);
                 return true;
             }
         }
-        running.copyEnvelopes(areRead || readsEnvelopes(context.layout().graph()));
+        running.copyEnvelopes(areKept || keepsEnvelopes(context.layout().graph()));
         return true;
     }
 
-    private boolean readsEnvelopes(Graph version) {
+    private boolean keepsEnvelopes(Graph version) {
         String topic = context.layout().stage(lane.stage()).topic();
-        return Envelope.isRead(
+        return Envelope.isKept(
                 version, Bridging.sourceOf(version.nodes(), topic).id());
     }
 
