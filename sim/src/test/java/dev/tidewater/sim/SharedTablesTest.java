@@ -2,6 +2,7 @@ package dev.tidewater.sim;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.model.LaneId;
@@ -215,5 +216,14 @@ class SharedTablesTest {
     void outputEqualsTheReferenceThroughFaults(long seed) {
         assertThat(new Simulation(Scenario.drawForTables(seed), null).run().outputs())
                 .isPositive();
+    }
+
+    /// The savepoint's time lies behind the keyed table's, and an outdated leader gives a low end for its lanes.
+    @Test
+    void aSavepointCoversNoCopyThatLiesBeyondItsCut() {
+        assertThatCode(() -> new Simulation(Scenario.drawForTables(2380), null)
+                        .withSavepoints()
+                        .run())
+                .doesNotThrowAnyException();
     }
 }

@@ -62,8 +62,15 @@ public interface Log {
 
     /// The same for several partitions. It fails if any does.
     default CompletableFuture<List<Long>> endOffsets(List<Partition> partitions) {
-        List<CompletableFuture<Long>> ends =
-                partitions.stream().map(this::endOffset).toList();
+        return allOf(partitions.stream().map(this::endOffset).toList());
+    }
+
+    /// Likewise for [#provenEnd].
+    default CompletableFuture<List<Long>> provenEnds(List<Partition> partitions) {
+        return allOf(partitions.stream().map(this::provenEnd).toList());
+    }
+
+    private static CompletableFuture<List<Long>> allOf(List<CompletableFuture<Long>> ends) {
         return CompletableFuture.allOf(ends.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> ends.stream().map(CompletableFuture::resultNow).toList());
     }

@@ -147,7 +147,8 @@ final class SavingLanes {
 
     private CompletableFuture<List<Long>> endsOf(Stage home) {
         if (stop() == null) {
-            return log.endOffsets(
+            // An outdated leader's end would hide that the cut lies before copies which count as covered.
+            return log.provenEnds(
                     IntStream.range(0, home.lanes()).mapToObj(home::partition).toList());
         }
         return CompletableFuture.completedFuture(lanes.stream()
