@@ -50,6 +50,7 @@ public final class NodeMain {
             Cluster cluster = awaitJob(new Cluster(config, data.resolve("jar-copies")));
             warmUp.join();
             Waits.until(Waits.FOREVER, POLL, start(launch, cluster, data, new Restart()));
+            Retries.onJoined();
             Files.writeString(data.resolve(READY_FILE), "");
             LOG.info("{} has joined the job {}", launch.name(), cluster.job().name());
             Thread.currentThread().join();

@@ -36,13 +36,29 @@ class RetriesTest {
                         "Failed to create new KafkaAdminClient: javax.security.auth.login.LoginException: the issuer is down");
     }
 
+    @Test
+    void aNodeThatHasJoinedWaitsOutAnyRefusal() {
+        KafkaException denied = new KafkaException("Kafka refused a producer id");
+
+        assertThatThrownBy(() -> after(denied)).isSameAs(denied);
+        assertThat(after(true, denied, new InvalidConfigurationException("Failed to load PEM SSL keystore")))
+                .isEqualTo("answer");
+    }
+
     private static String after(KafkaException... failures) {
+        return after(false, failures);
+    }
+
+    private static String after(boolean hasJoined, KafkaException... failures) {
         Iterator<KafkaException> next = List.of(failures).iterator();
-        return Retries.untilKafkaAnswers(new KafkaConfig("127.0.0.1:1"), _ -> {
-            if (next.hasNext()) {
-                throw next.next();
-            }
-            return "answer";
-        });
+        return Retries.untilKafkaAnswers(
+                new KafkaConfig("127.0.0.1:1"),
+                _ -> {
+                    if (next.hasNext()) {
+                        throw next.next();
+                    }
+                    return "answer";
+                },
+                hasJoined);
     }
 }
