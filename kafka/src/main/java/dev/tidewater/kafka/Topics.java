@@ -18,9 +18,11 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -90,6 +92,16 @@ public final class Topics implements AutoCloseable {
     }
 
     /// May miss a topic that was created a moment ago.
+    /// False only if Kafka says that this client lacks the right.
+    public boolean mayRead(String topic) {
+        DescribeTopicsOptions withRights = new DescribeTopicsOptions().includeAuthorizedOperations(true);
+        Set<AclOperation> rights = requireNonNull(
+                        join(admin().describeTopics(List.of(topic), withRights).allTopicNames())
+                                .get(topic))
+                .authorizedOperations();
+        return rights == null || rights.contains(AclOperation.READ);
+    }
+
     public boolean exists(String topic) {
         try {
             describe(topic);

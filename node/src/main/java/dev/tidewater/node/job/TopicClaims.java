@@ -91,7 +91,7 @@ final class TopicClaims {
         });
         Set<String> jobs = existing.stream()
                 .flatMap(name -> Stream.of(".job", SCRATCH)
-                        .filter(name::endsWith)
+                        .filter(suffix -> name.endsWith(suffix) && kafka.mayRead(name))
                         .map(suffix -> name.substring(0, name.length() - suffix.length())))
                 .filter(job -> !job.equals(layout.graph().name()))
                 .collect(toSet());

@@ -1,0 +1,109 @@
+package dev.tidewater.node.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Params;
+import dev.tidewater.broker.LocalBrokers;
+import dev.tidewater.broker.Secured;
+import dev.tidewater.broker.SelfSigned;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.kafka.KafkaConfig;
+import dev.tidewater.kafka.Topics;
+import dev.tidewater.node.Waits;
+import dev.tidewater.testing.KnownBug;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/// The job `first` has claimed the sink `out`, and the other jobs' users may not read its topics.
+@Tag("slow")
+class ClaimsUnderAclsTest {
+    private record Copying(String name, String sink) implements Job {
+        @Override
+        public void define(Flow flow, Params params) {
+            flow.source(name + ".in", Codecs.strings(), Codecs.strings()).sink(sink, Codecs.strings());
+        }
+    }
+
+    private static Secured settings;
+    private static LocalBrokers brokers;
+
+    @BeforeAll
+    static void start(@TempDir Path dir) throws Exception {
+        settings = new Secured(SelfSigned.create(dir, "127.0.0.1"), List.of("seeing", "blind"));
+        brokers = LocalBrokers.start(dir.resolve("kafka"), 1, settings.broker());
+        List<AclBinding> rights = List.of(
+                allow("seeing", AclOperation.ALL, "seeing.", PatternType.PREFIXED),
+                allow("seeing", AclOperation.DESCRIBE, "*", PatternType.LITERAL),
+                allow("blind", AclOperation.ALL, "blind.", PatternType.PREFIXED),
+                allow("blind", AclOperation.ALL, "out", PatternType.LITERAL));
+        try (Admin admin = Admin.create(as(Secured.ADMIN).clientProperties())) {
+            admin.createAcls(rights).all().get();
+            Waits.until(
+                    Duration.ofMinutes(2),
+                    Duration.ofMillis(50),
+                    () -> admin.describeAcls(AclBindingFilter.ANY)
+                            .values()
+                            .toCompletionStage()
+                            .toCompletableFuture()
+                            .join()
+                            .containsAll(rights));
+        }
+        assertThat(refusalOf(Secured.ADMIN, new Copying("first", "out"))).isNull();
+    }
+
+    @AfterAll
+    static void stop() {
+        brokers.close();
+    }
+
+    @Test
+    void aJobThatOnlySeesAnothersTopicsCanBeCreated() {
+        assertThat(refusalOf("seeing", new Copying("seeing", "seeing.out"))).isNull();
+    }
+
+    @Test
+    @KnownBug(id = "wire-14", failsWith = "the refusal of a shared sink")
+    void aJobThatCannotSeeAnotherIsStillKeptOffItsSink() {
+        assertThat(refusalOf("blind", new Copying("blind", "out")))
+                .as("the refusal of a shared sink")
+                .isNotNull();
+    }
+
+    private static Throwable refusalOf(String user, Job job) {
+        Layout layout = new Layout(Flow.graphOf(job, Map.of()), new JobSpec(1, 1, 1, 1, "secret", Map.of()));
+        try (Topics kafka = Topics.open(as(user))) {
+            return catchThrowable(() -> TopicClaims.checkFree(kafka, layout, List.of()));
+        }
+    }
+
+    private static KafkaConfig as(String user) {
+        return new KafkaConfig(brokers.bootstrap(), settings.client(user));
+    }
+
+    private static AclBinding allow(String user, AclOperation operation, String topics, PatternType kind) {
+        return new AclBinding(
+                new ResourcePattern(ResourceType.TOPIC, topics, kind),
+                new AccessControlEntry("User:" + user, "*", operation, AclPermissionType.ALLOW));
+    }
+}
