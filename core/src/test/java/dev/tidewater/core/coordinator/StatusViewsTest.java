@@ -58,4 +58,19 @@ class StatusViewsTest {
         assertThat(rig.worker("w0").evicted()).isNull();
         assertThat(rig.worker("w1").evicted()).isNotNull();
     }
+
+    @Test
+    void aNewLeaderListsNoEvictionThatAnEarlierOneMade() {
+        Rig rig = Rig.running(2, 0);
+        rig.kill("w0");
+        rig.run(10_000);
+        rig.startWriter("w0");
+        rig.run(10_000);
+        assertThat(rig.worker("w0").evicted()).isNotNull();
+
+        rig.coordinators.remove(rig.leader());
+        rig.run(10_000);
+
+        assertThat(rig.worker("w0").evicted()).isNull();
+    }
 }

@@ -176,6 +176,11 @@ public final class Lane {
         }
         stale = false;
         index();
+        if (!open) {
+            roster.members().stream()
+                    .filter(member -> !member.isDoomed() && ledger().isEvicted(member.id()))
+                    .forEach(Member::markLeftOver);
+        }
         (open ? holders() : roster.members()).forEach(this::checkEviction);
         open = true;
         return true;

@@ -285,12 +285,13 @@ public final class Member {
         doom = reason;
     }
 
-    /// Whether it ended with the whole cluster, and its worker was back in time. Its eviction is then no event.
+    /// Whether it was evicted before this term, or ended with the whole cluster and its worker was back in time. Its
+    /// eviction is then no event.
     public boolean isLeftOver() {
         return isLeftOver;
     }
 
-    void markLeftOver() {
+    public void markLeftOver() {
         isLeftOver = true;
     }
 
