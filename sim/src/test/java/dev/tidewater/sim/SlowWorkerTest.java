@@ -19,6 +19,7 @@ import dev.tidewater.sim.world.Machine;
 import dev.tidewater.testing.KnownBug;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /// A bin is handed from one worker to another at a planned time, just after a third has paused. That one has no part
@@ -41,6 +42,23 @@ class SlowWorkerTest {
     @KnownBug(id = "K2-43", failsWith = "the handoff's time")
     void aHandoffInALaterStageDoesNotWaitForIt() {
         assertThat(handoffMs(1, PAUSE_MS)).as("the handoff's time").isLessThan(PROMPT_MS);
+    }
+
+    @Test
+    @KnownBug(id = "A-1", failsWith = "the answers during the pause")
+    void aFirstStageWithTheDefaultPartitioningAnswersWhileOneWorkerIsPaused() {
+        try (Scene scene = new Scene(Setup.standard(2, 1), 2)) {
+            scene.pass(10);
+            String ownerOfFirstBin = scene.leader().owners().getFirst().worker();
+            scene.cluster.workers().stream()
+                    .map(WorkerNode::machine)
+                    .filter(machine -> !machine.name().equals(ownerOfFirstBin))
+                    .forEach(Machine::pause);
+            IntStream.range(0, 40).forEach(key -> scene.send("key-" + key, "event"));
+            scene.world.scheduler().runFor(PAUSE_MS * MS / 2);
+
+            assertThat(scene.output()).as("the answers during the pause").isNotEmpty();
+        }
     }
 
     /// From the planned time to the step's end.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.graph.Rules;
+import dev.tidewater.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.time.DayOfWeek;
 import java.util.ArrayDeque;
@@ -25,6 +26,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
@@ -186,5 +188,14 @@ class FaithfulCopyTest {
         Invoice copy = whole(invoice).copy();
 
         assertThat(copy.lines.add(new Line(copy))).isFalse();
+    }
+
+    @Test
+    @KnownBug(id = "copies-1", failsWith = "the copy's order")
+    void aConcurrentMapIteratesAsItsOriginal() {
+        Map<Integer, Integer> wide = new ConcurrentHashMap<>(1_000);
+        wide.putAll(Map.of(3, 0, 17, 0));
+
+        assertThat(whole(wide).copy().keySet()).as("the copy's order").containsExactlyElementsOf(wide.keySet());
     }
 }

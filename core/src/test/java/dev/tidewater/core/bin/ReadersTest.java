@@ -16,9 +16,12 @@ import dev.tidewater.api.ValueState;
 import dev.tidewater.api.Windows;
 import dev.tidewater.core.bin.OneBin.Event;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.testing.KnownBug;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -199,5 +202,23 @@ class ReadersTest {
         });
         one.applyInTurn(Event.of(1, "k", "a"));
         assertThat(one.outputs.stream().flatMap(List::stream)).containsExactly("1 k=ax", "1 k=ay", "1 k=az");
+    }
+
+    @Test
+    @KnownBug(id = "logic-11", failsWith = "the traces of equal inputs")
+    void aStackTraceDoesNotDependOnTheEnginesWayToTheJob() {
+        OneBin one = new OneBin(
+                0,
+                1 << 20,
+                in -> in.map(text -> Arrays.toString(new NumberFormatException(text).getStackTrace()))
+                        .sink("out", Codecs.strings()));
+
+        one.applyInTurn(Event.of(1, "k", "n/a"));
+        var _ = one.applyAhead(Event.of(1, "k", "n/a"));
+
+        assertThat(one.outputs.get(1)).hasSize(2);
+        assertThat(Set.copyOf(one.outputs.get(1)))
+                .as("the traces of equal inputs")
+                .hasSize(1);
     }
 }
