@@ -190,7 +190,7 @@ public final class WorkerRig {
         public final List<WorkerMessage.Heartbeat> heartbeats = new ArrayList<>();
         final List<WorkerMessage.Reached> headway = new ArrayList<>();
         final List<Long> pausesMs = new ArrayList<>();
-        final List<WorkerMessage.Load> loads = new ArrayList<>();
+        public final List<WorkerMessage.Load> loads = new ArrayList<>();
         final List<WorkerMessage.KeyState> keyStates = new ArrayList<>();
         final List<WorkerMessage.Frontier> frontiers = new ArrayList<>();
 

@@ -89,7 +89,7 @@ final class FollowerReport {
         for (Cursor cursor : cursors.all()) {
             BinSet following = cursor.following();
             loadedBins += cursor.members().size();
-            boolean isLevel = cursor.isLevel() || cursor.isStuck();
+            boolean isLevel = cursor.isLevel() || (cursor.isStuck() && isOwnerStuck(following));
             ready = isLevel && !cursor.isStandby() ? ready.union(following) : ready;
             warm = isLevel || cursor.isKeepingUp() ? warm.union(following) : warm;
             if (cursor.isStuck()) {
@@ -110,5 +110,10 @@ final class FollowerReport {
                 outdated,
                 areCopied && loadedBins == heldBins ? behindMs : null,
                 standbyBehindMs);
+    }
+
+    /// Once the owner has got past a stuck input, a copy that stands there falls behind.
+    private boolean isOwnerStuck(BinSet bins) {
+        return ledger.stuck().open().anyMatch(input -> bins.contains(input.bin()));
     }
 }

@@ -234,6 +234,7 @@ public final class LaneWorker implements AutoCloseable {
             if (!cursor.sending().isEmpty()
                     && !cursor.isDeferring()
                     && !cursor.hasStopped()
+                    && !cursor.isStuck()
                     && (cursor.isAtEnd()
                             || stage.kind() == Stage.Kind.EXCHANGE
                             || cursor.order().waits())) {

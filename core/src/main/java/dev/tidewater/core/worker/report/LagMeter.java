@@ -34,6 +34,7 @@ final class LagMeter {
             long unseenMs = slowest == null ? 0 : unseenMs(lane, sinceReportMs);
             ownMs = Math.max(ownMs, Math.max(lag.ownMs(), unseenMs));
             stagesMs.merge(lane.id.stage(), Math.max(lag.wholeMs(), unseenMs), Math::max);
+            stagesMs.merge(lane.id.stage(), stuckMs(lane, presentMs), Math::max);
             withheldMs.forEach((partition, heldMs) -> {
                 if (partition.topic().equals(lane.stage.topic())) {
                     stagesMs.merge(lane.id.stage(), heldMs, Math::max);
@@ -41,6 +42,14 @@ final class LagMeter {
             });
         }
         return new Lags(ownMs, stagesMs);
+    }
+
+    /// For how long an own bin has stood at an input that hangs.
+    private static long stuckMs(LaneWorker lane, long presentMs) {
+        return lane.cursors.all().stream()
+                .filter(cursor -> cursor.isStuck() && !cursor.sending().isEmpty())
+                .mapToLong(cursor -> presentMs - Math.min(cursor.timeMs(), cursor.nextDueMs()))
+                .reduce(0, Math::max);
     }
 
     /// A thread that has missed a report has not looked at its lanes' ends for as long, and may only seem to be there.

@@ -147,6 +147,34 @@ class StuckInputTest {
                 .isEqualTo(BIN);
     }
 
+    @Test
+    void aFollowerThatStandsAtAnInputWhichItsOwnerHasPassedIsNotWarm() {
+        hang(0);
+        follow();
+        rig.await(BIN);
+        send();
+        WorkerRig owner = new WorkerRig(new Echo(), OTHER, rig.topics);
+        owner.work();
+        owner.pass(HOUR_MS);
+        rig.time.wallMs += HOUR_MS;
+        rig.pass(HOUR_MS);
+
+        assertThat(phase()).isEqualTo(Phase.PASSED);
+        var followed = rig.leader.heartbeats.getLast().followed().getFirst();
+        assertThat(followed.warm().union(followed.ready()).isEmpty()).isTrue();
+    }
+
+    @Test
+    void aParkedBinMakesItsStageLateAndNotItsWriter() {
+        park();
+        own();
+        rig.time.wallMs += HOUR_MS;
+        rig.pass(4_000);
+
+        assertThat(rig.leader.loads.getLast().lagMs()).isZero();
+        assertThat(rig.leader.loads.getLast().wholeLagMs()).isBetween(HOUR_MS, HOUR_MS + TIME_MS);
+    }
+
     private void park() {
         hang(0);
         hang(1);
