@@ -1,7 +1,7 @@
 # JSON that loses nothing, in jobs that already run
 
 **Problem.** For the third release in a row, an outside test found classes that the codecs changed in silence ([logic-2](bugs/logic-2.md), [logic-3](bugs/logic-3.md), [logic-5](bugs/logic-5.md)).
-A new job can be refused for such a class. A running one gets rules 6 by itself, a few seconds after its last node is upgraded, and has to go on. The options below were weighed by reasoning, and only the chosen ones were built.
+A new job can be refused for such a class. A running one gets rules 6 by itself, a few seconds after its last node is upgraded, and has to go on. The options below were weighed by reasoning, and unless they say otherwise only the chosen ones were built.
 
 ## A field that Jackson does not see
 
@@ -9,7 +9,11 @@ A new job can be refused for such a class. A running one gets rules 6 by itself,
 |---|---|
 | Go on dropping it | That is the bug. |
 | Reject each value | The job would lose all of its output at the upgrade. |
-| **Read and write it under its own name** | Chosen. The manual has always said that a field is in the JSON unless it is `transient` or ignored. The price is that a field which was hidden on purpose, behind a getter that masks it, now shows. The changelog has a step for that. |
+| Read and write it under its own name | Built first, and taken back before the release. An upgrade of Tidewater would have published a card number from behind a getter that masks it, and let producers set a private flag. A step in the changelog is no guard against that. |
+| **Leave the JSON as it is, name the field in `status`, and refuse the next upgrade** | Chosen. Only the author knows whether the field is a secret or a slip, and `@JsonIgnore` or `@JsonProperty` says so. State and exchanges keep the field in any case. |
+
+A subclass that no declaration names is met only when it is written. A new job rejects that input. An older job writes it without the field, and the worker names the field from then on, but no upgrade can be refused for it.
+A restored job counts as new, unless its declared classes have such a field too.
 
 Our first idea was that a getter covers each field that it reads. `isFree()` reads `cents`, so that passes the very class which showed the bug. Now a getter covers a field only if it
 hands it out whole, or if the property's setter or creator writes the same field. A sink whose getter converts a field is therefore refused, though it may lose nothing, and `@JsonIgnore` on the field settles that.

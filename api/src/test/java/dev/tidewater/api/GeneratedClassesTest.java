@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/// In every use, a value of a random class comes back behaving as it did, or is refused. Flaws that are tolerated
-/// excuse nothing, since a running job goes on with them. `-Dclasses.seed=N` tries other classes.
+/// In every use, a value of a random class comes back behaving as it did, or is refused. In keys and state, flaws that
+/// are tolerated excuse nothing, since a running job goes on with them. `-Dclasses.seed=N` tries other classes.
 class GeneratedClassesTest {
     private static final long SEED = Long.getLong("classes.seed", 1);
     private static final int CLASSES = 250;
@@ -49,7 +49,7 @@ class GeneratedClassesTest {
                 for (Use use : Use.values()) {
                     Codec<Object> codec =
                             Erasure.erase(Codecs.json(maker.getReturnType()).forUse(use));
-                    if (codec.storedForm().flaws().stream().allMatch(Form.Flaw::tolerated)
+                    if (codec.storedForm().flaws().stream().allMatch(flaw -> flaw.tolerated() && !isReported(flaw, use))
                             && isKept(codec, use, values.get(i), maker.invoke(null))) {
                         kept.merge(use, 1, Integer::sum);
                     }
@@ -61,12 +61,22 @@ class GeneratedClassesTest {
                 .allSatisfy((_, count) -> assertThat(count).isGreaterThan(CLASSES / 3));
     }
 
-    /// False if it is refused. Only keys and state may refuse a value of a class that has passed.
+    private static boolean isReported(Form.Flaw flaw, Use use) {
+        return use == Use.SOURCE && flaw.text().startsWith("JSON would never set");
+    }
+
+    /// False if it is refused. A source may refuse no value of a class that has passed, and a sink only a hidden field.
     private static boolean isKept(Codec<Object> codec, Use use, ClassGenerator.Value generated, Object value) {
         String what = "%s with seed %d: %s".formatted(use, SEED, generated);
         switch (use) {
             case SINK -> {
-                String json = new String(Codecs.encode(codec, value), UTF_8);
+                String json;
+                try {
+                    json = new String(Codecs.encode(codec, value), UTF_8);
+                } catch (IllegalArgumentException e) {
+                    assertThat(e).as(what).hasMessageContaining("JSON would drop");
+                    return false;
+                }
                 generated.marks().forEach(mark -> assertThat(json).as(what).contains(mark));
             }
             case SOURCE -> {

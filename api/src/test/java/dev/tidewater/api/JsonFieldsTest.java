@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import dev.tidewater.testing.KnownBug;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +19,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/// JSON loses no field of a subclass, and none that Jackson does not see.
+/// JSON loses no field of a subclass, and neither shows nor silently drops one that Jackson does not see.
 @SuppressWarnings({"unused", "NullableOptional", "EffectivelyPrivate"}) // Jackson uses them.
 class JsonFieldsTest {
     static class Alert {
@@ -135,8 +134,7 @@ class JsonFieldsTest {
     void aSinkWritesEachValueByItsOwnClass() {
         assertThat(written(Alert.class, new Speeding())).isEqualTo("{'kph':137,'vehicle':'v2'}");
         assertThat(written(Booking.class, new Charge(5))).isEqualTo("{'cents':5}");
-        assertThat(written(Report.class, new Report(new Towed())))
-                .isEqualTo("{'alert':{'vehicle':'v2','yard':'north'}}");
+        assertThat(written(Report.class, new Report(new Speeding()))).isEqualTo("{'alert':{'kph':137,'vehicle':'v2'}}");
         assertThat(formerly(() -> written(Alert.class, new Speeding()))).isEqualTo("{'vehicle':'v2'}");
     }
 
@@ -179,14 +177,8 @@ class JsonFieldsTest {
     }
 
     @Test
-    void aRunningJobReadsAndWritesAnUnseenField() {
-        String order = "{'cents':1000,'discount':300}";
-
-        assertThat(read(Order.class, order).discount).isEqualTo(300);
-        assertThat(read(Order.class, "{'cents':1000}").discount).isZero();
-        assertThat(written(Invoice.class, new Invoice())).isEqualTo("{'cents':700,'euros':7,'free':false}");
-        assertThat(formerly(() -> read(Order.class, order)).discount).isZero();
-        assertThat(formerly(() -> written(Invoice.class, new Invoice()))).isEqualTo("{'euros':7,'free':false}");
+    void noInputSetsAnUnseenField() {
+        assertThat(read(Order.class, "{'cents':1000,'discount':300}").discount).isZero();
     }
 
     static final class Counting extends Alert {
@@ -194,12 +186,14 @@ class JsonFieldsTest {
     }
 
     @Test
-    @KnownBug(id = "logic-3", failsWith = "the unseen count")
-    void anUnseenFieldThatStateCannotHoldIsWrittenToo() {
-        Counting alert = new Counting();
-        alert.count.add(137);
-
-        assertThat(written(Alert.class, alert)).as("the unseen count").contains("137");
+    void anUnseenFieldOfASubclassRejectsTheValue() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> written(Alert.class, new Counting()))
+                .withMessageContaining("drop [count]");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> written(Report.class, new Report(new Towed())))
+                .withMessageContaining("drop [yard]")
+                .withMessageNotContaining("north");
     }
 
     @Test

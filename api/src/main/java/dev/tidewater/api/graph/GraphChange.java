@@ -97,7 +97,17 @@ public record GraphChange(Graph old, Graph declared, Set<String> dropped) {
                                 changedTables(),
                                 joinsWithoutRows())
                         .flatMap(Function.identity())
-                        .toList()));
+                        .toList()))
+                .or(this::refusalForHiddenFields);
+    }
+
+    private Optional<String> refusalForHiddenFields() {
+        List<String> hidden = HiddenFields.declaredIn(declared);
+        return hidden.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                        "This version has to say whether some fields belong in its JSON, so nothing has changed:\n- "
+                                + String.join("\n- ", hidden));
     }
 
     public static Optional<String> refusalForState(List<String> obstacles) {

@@ -58,12 +58,17 @@ final class Mappers {
     private static final ObjectMapper SIXTH_FOR_KEYS =
             sixth(strict(DocumentMapper::new)).build();
 
-    static final ObjectMapper SIXTH = sixth(
-                    strict(DocumentMapper::new).addModule(new RevealedFields()).addModule(ExactDates.module()))
+    static final ObjectMapper SIXTH = sixth(strict(DocumentMapper::new)
+                    .addModule(UnwrittenFields.module())
+                    .addModule(ExactDates.module()))
             .defaultDateFormat(new StdDateFormat().withLenient(false))
             .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS)
             .enable(DeserializationFeature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE)
             .build();
+
+    /// Only for comparing two keys.
+    static final ObjectMapper REVEALING =
+            sixth(strict(DocumentMapper::new).addModule(new RevealedFields())).build();
 
     private Mappers() {}
 

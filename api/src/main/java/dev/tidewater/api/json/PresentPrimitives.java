@@ -47,7 +47,6 @@ final class PresentPrimitives extends DelegatingDeserializer {
         AnnotatedWithParams creator = bean.getValueInstantiator().getWithArgsCreator();
         List<SettableBeanProperty> declared = new ArrayList<>();
         bean.properties().forEachRemaining(declared::add);
-        declared.removeIf(property -> RevealedFields.isRevealed(property, bean.handledType()));
         PrimitiveFields fields = new PrimitiveFields(
                 bean.handledType(), declared, creator == null ? null : (Executable) creator.getMember());
         List<String> order = type.findProperties().stream()

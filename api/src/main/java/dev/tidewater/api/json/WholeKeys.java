@@ -31,7 +31,8 @@ final class WholeKeys {
                 ? Arrays.equals(bytes, writer.writeValueAsBytes(back))
                 : !back.equals(reader.readValue(bytes))
                         && key.getClass() == back.getClass()
-                        && Arrays.equals(Mappers.SIXTH.writeValueAsBytes(key), Mappers.SIXTH.writeValueAsBytes(back));
+                        && Arrays.equals(
+                                Mappers.REVEALING.writeValueAsBytes(key), Mappers.REVEALING.writeValueAsBytes(back));
         if (!isKept) {
             throw new IllegalArgumentException(
                     ("this %s would come back as another key: give a class with subclasses @JsonTypeInfo,"

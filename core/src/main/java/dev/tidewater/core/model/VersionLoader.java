@@ -9,4 +9,9 @@ public interface VersionLoader {
     /// keeps trying.
     @Nullable
     Graph find(JobVersion version);
+
+    /// The latest version that it has found, or else the first.
+    default Graph latestOr(Graph first) {
+        return first;
+    }
 }

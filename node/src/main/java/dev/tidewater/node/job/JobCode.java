@@ -6,6 +6,7 @@ import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.graph.CodecFlaws;
 import dev.tidewater.api.graph.Graph;
+import dev.tidewater.api.graph.HiddenFields;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.api.graph.StoredJson;
@@ -104,8 +105,15 @@ public record JobCode(
     }
 
     public Graph graph(Map<String, String> params) {
-        return define(
+        Graph graph = define(
                 () -> hosting.isOfFirstFormat() ? Flow.graphOfFirstFormat(job, params) : Flow.graphOf(job, params));
+        // No new job declares any, so this is an older one's code, which a restore may have brought along.
+        if (jar != null
+                && rules >= Rules.SIXTH
+                && !define(() -> HiddenFields.declaredIn(graph)).isEmpty()) {
+            HiddenFields.tolerateIn(loader);
+        }
+        return graph;
     }
 
     /// The same, but refusing the flaws with which an existing job may go on.
@@ -117,7 +125,7 @@ public record JobCode(
         });
     }
 
-    private Graph define(Supplier<Graph> definition) {
+    private <T> T define(Supplier<T> definition) {
         try {
             return JobEnvironment.callWith(loader, () -> Rules.during(rules, definition));
         } catch (IllegalArgumentException e) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.GraphChange;
+import dev.tidewater.api.graph.HiddenFields;
 import dev.tidewater.api.graph.Numbering;
 import dev.tidewater.api.graph.Revivals;
 import dev.tidewater.api.graph.Rules;
@@ -185,6 +186,9 @@ public final class VersionStore {
         return graphs.computeIfAbsent(new Definition(id, rules), _ -> {
             Recipe recipe = recipe(id);
             Graph declared = codeOf(recipe, rules).graph(recipe.params());
+            if (first.rules() < Rules.SIXTH && !recipe.fingerprint().equals(JobCode.BUILT_IN)) {
+                HiddenFields.tolerateIn(declared.loader());
+            }
             return declared.numbered(Objects.requireNonNullElse(recipe.numbering(), declared.numbering()))
                     .within(first.wiring().extendedBy(declared));
         });

@@ -5,6 +5,7 @@ import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.VersionLoader;
 import dev.tidewater.node.Retries;
 import dev.tidewater.node.job.VersionStore;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,6 +29,15 @@ final class BackgroundVersions implements VersionLoader {
         // Lanes differ in its time, which does not concern its code.
         return graphs.computeIfAbsent(version.notBefore(Long.MAX_VALUE), this::start)
                 .getNow(null);
+    }
+
+    @Override
+    public Graph latestOr(Graph first) {
+        return graphs.entrySet().stream()
+                .filter(each -> each.getValue().isDone())
+                .max(Comparator.comparingInt(each -> each.getKey().number()))
+                .map(each -> each.getValue().join())
+                .orElse(first);
     }
 
     private CompletableFuture<Graph> start(JobVersion version) {

@@ -1,5 +1,7 @@
 package dev.tidewater.core.worker.report;
 
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.api.graph.HiddenFields;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.Link;
 import dev.tidewater.core.message.WorkerMessage;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /// Tells the coordinators that a writer is alive, how far it has followed, and what troubles it. A heartbeat goes out
 /// at each interval, and at once when the bins that it is ready to take have changed.
@@ -36,6 +39,7 @@ public final class Heartbeats {
     private final Map<String, Long> cutOffMs = new TreeMap<>();
 
     private List<BinSet> announcedReady = List.of();
+    private @Nullable HiddenFields hidden;
     private boolean isFollowing;
     private long sentMs = Long.MIN_VALUE / 2;
     private long stalledMs;
@@ -130,6 +134,11 @@ public final class Heartbeats {
             }
         });
         lanes.forEach(lane -> problems.addAll(lane.problems()));
+        if (isFirst) {
+            Graph latest = context.versions().latestOr(context.layout().graph());
+            hidden = hidden != null && hidden.areOf(latest) ? hidden : new HiddenFields(latest);
+            hidden.problems().forEach(text -> problems.add(new WorkerMessage.Problem(null, BinSet.EMPTY, text)));
+        }
         return problems;
     }
 
