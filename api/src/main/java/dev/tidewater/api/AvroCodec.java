@@ -71,11 +71,9 @@ final class AvroCodec<T> implements Codec<T> {
 
     /// They give a number its unit or scale.
     private static void describeLogicalTypes(Schema schema, String path, Set<String> seen, StringBuilder out) {
-        if (schema.getObjectProp("logicalType") instanceof String name) {
-            out.append(", ").append(path).append(": ").append(name);
-            if (name.equals("decimal")) {
-                out.append(" scale=").append(requireNonNullElse(schema.getObjectProp("scale"), 0));
-            }
+        String unit = AvroUnits.of(schema);
+        if (unit != null) {
+            out.append(", ").append(path).append(": ").append(unit);
         }
         switch (schema.getType()) {
             case RECORD -> {

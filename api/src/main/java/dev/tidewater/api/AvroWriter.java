@@ -1,5 +1,6 @@
 package dev.tidewater.api;
 
+import org.apache.avro.generic.IndexedRecord;
 import dev.tidewater.api.graph.Rules;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -30,11 +31,14 @@ final class AvroWriter<T> extends SpecificDatumWriter<T> {
     /// Whether it refuses a number or a `URI` that would come back as its text.
     private final boolean keepsClasses;
 
+    private final boolean keepsUnits;
+
     private int depth;
 
     AvroWriter(Schema schema, SpecificData model, int rules, boolean isStored) {
         super(schema, model);
         keepsClasses = isStored && rules >= Rules.SIXTH;
+        keepsUnits = rules >= Rules.SIXTH;
         thorough = rules >= Rules.FOURTH;
     }
 
@@ -55,6 +59,9 @@ final class AvroWriter<T> extends SpecificDatumWriter<T> {
         }
         if (datum instanceof GenericContainer given && !given.getSchema().equals(schema)) {
             checkAlike(schema, given.getSchema());
+            if (keepsUnits) {
+                checkUnits(schema, given);
+            }
         }
         if (thorough
                 && schema.getType() == Schema.Type.FIXED
@@ -130,6 +137,16 @@ final class AvroWriter<T> extends SpecificDatumWriter<T> {
                 };
         if (differs) {
             throw new IllegalArgumentException("a value of " + given + " does not fit " + schema);
+        }
+    }
+
+    private static void checkUnits(Schema schema, GenericContainer given) {
+        if (given instanceof IndexedRecord record && schema.getType() == Schema.Type.RECORD) {
+            for (Schema.Field field : record.getSchema().getFields()) {
+                AvroUnits.checkAlike(schema.getField(field.name()).schema(), field.schema(), record.get(field.pos()));
+            }
+        } else {
+            AvroUnits.checkAlike(schema, given.getSchema(), given);
         }
     }
 
