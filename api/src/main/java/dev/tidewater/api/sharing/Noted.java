@@ -1,5 +1,6 @@
 package dev.tidewater.api.sharing;
 
+import org.apache.avro.util.Utf8;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -8,12 +9,19 @@ final class Noted {
     final Object object;
     final Anatomy anatomy;
     final @Nullable Object[] parts;
+
+    /// Where a [Utf8] had its text. That array is one of its parts, and is watched as such.
+    private final byte @Nullable [] textBytes;
+
+    private final int textLength;
     private @Nullable Supplier<Object> blanks;
 
     Noted(Object object, Anatomy anatomy) {
         this.object = object;
         this.anatomy = anatomy;
         this.parts = anatomy.partsOf(object);
+        textBytes = object instanceof Utf8 text && text.getClass() == Utf8.class ? text.getBytes() : null;
+        textLength = textBytes == null ? 0 : ((Utf8) object).getByteLength();
     }
 
     /// Notes what else decides how it behaves, and takes too long to find out for every event.
@@ -26,7 +34,12 @@ final class Noted {
         return blanks == null ? anatomy.shellFor(object) : blanks.get();
     }
 
-    boolean hasChanged() {
+    /// @param ignoresCaches whether it is no change that a [Utf8] has remembered its `String` or its hash
+    @SuppressWarnings("ReferenceEquality")
+    boolean hasChanged(boolean ignoresCaches) {
+        if (ignoresCaches && textBytes != null && object instanceof Utf8 text) {
+            return text.getBytes() != textBytes || text.getByteLength() != textLength;
+        }
         try {
             return anatomy.hasChanged(object, parts);
         } catch (RuntimeException _) {

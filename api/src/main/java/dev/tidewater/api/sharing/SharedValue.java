@@ -59,6 +59,7 @@ final class SharedValue<T> implements Handout<T> {
     private final boolean keepsViews;
 
     /// Before the sixth, a copy took no account of wrappers, of what comparators read, or of hashes within a circle.
+    /// And reading an Avro text counted as changing it.
     private final boolean isExact;
 
     private SharedValue(T value, List<Noted> watched, @Nullable List<Noted> surveyed, int rules) {
@@ -106,8 +107,8 @@ final class SharedValue<T> implements Handout<T> {
     /// Those of its objects that readers have changed.
     List<Noted> changes() {
         for (int i = 0; i < watched.size(); i++) {
-            if (watched.get(i).hasChanged()) {
-                return inDoubt().filter(Noted::hasChanged).toList();
+            if (watched.get(i).hasChanged(isExact)) {
+                return inDoubt().filter(noted -> noted.hasChanged(isExact)).toList();
             }
         }
         return List.of();
