@@ -1,5 +1,7 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.graph.Rules;
+import java.util.function.UnaryOperator;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -16,12 +18,25 @@ record Ranking<V>(int count, Comparator<? super V> order, Function<V, ?> id) {
         }
     }
 
-    Aggregate<V, List<V>> aggregate(Codec<V> codec) {
+    /// Compares each new value as state would give it back, since its id may not equal itself across that. Avro turns
+    /// a `String` into a `Utf8`.
+    Aggregate<V, List<V>> aggregateAsStored(Codec<V> codec) {
+        Codec<V> stored = codec.forUse(Use.STORED);
+        return Rules.ofCaller() < Rules.SIXTH
+                ? aggregate(codec, value -> value)
+                : aggregate(codec, value -> Codecs.decode(stored, Codecs.encode(stored, value)));
+    }
+
+    Aggregate<V, List<V>> aggregate(Codec<V> codec, UnaryOperator<V> entering) {
         return new Aggregate<>(
                 Codecs.listOf(codec),
-                value -> merge(List.of(), List.of(value)),
-                (top, value) -> merge(top, List.of(value)),
+                value -> merge(List.of(), List.of(entering.apply(value))),
+                (top, value) -> merge(top, List.of(mayEnter(value, top) ? entering.apply(value) : value)),
                 this::merge);
+    }
+
+    private boolean mayEnter(V value, List<V> top) {
+        return top.size() < count || order.compare(value, top.getLast()) > 0;
     }
 
     private List<V> merge(List<V> earlier, List<V> later) {
