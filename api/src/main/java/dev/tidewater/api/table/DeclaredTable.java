@@ -1,5 +1,7 @@
 package dev.tidewater.api.table;
 
+import java.nio.ByteBuffer;
+import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.SharedTable;
 import dev.tidewater.api.graph.Rules;
@@ -16,6 +18,9 @@ public final class DeclaredTable<K, V> extends ComputedView<Map<K, V>> implement
 
     private static final Duration LEAST_DELAY = Duration.ofSeconds(2);
     private static final Duration MOST_DELAY = Duration.ofHours(1);
+
+    /// Stands for a key that does not equal its own copies, by the bytes that the job's codec writes for it.
+    record Written(ByteBuffer bytes) {}
 
     private final String topic;
     private final Codec<K> keyCodec;
@@ -86,19 +91,30 @@ public final class DeclaredTable<K, V> extends ComputedView<Map<K, V>> implement
 
     Row.Decoded decode(byte[] key, byte[] value) {
         K decodedKey = null;
+        Object identity = null;
         try {
             decodedKey = keyCodec.decode(key, 0, key.length);
+            identity = hidesUnreadableRows || equalsItsLike(decodedKey, key) ? decodedKey : written(decodedKey);
             return new Row.Decoded(
-                    this, Map.entry(decodedKey, valueCodec.decode(value, 0, value.length)), decodedKey, null);
+                    this, Map.entry(decodedKey, valueCodec.decode(value, 0, value.length)), identity, null);
         } catch (RuntimeException e) {
             Object name =
                     decodedKey != null ? decodedKey : "0x" + HexFormat.of().formatHex(key);
             return new Row.Decoded(
                     this,
                     null,
-                    decodedKey,
+                    identity,
                     "'%.100s': %s".formatted(name, Failure.certainOrThrow(e).reason()));
         }
+    }
+
+    /// Avro's `Utf8` does not equal the `String` that a job may look it up by.
+    private boolean equalsItsLike(K key, byte[] bytes) {
+        return key instanceof CharSequence ? key instanceof String : key.equals(Codecs.decode(keyCodec, bytes));
+    }
+
+    Written written(K key) {
+        return new Written(ByteBuffer.wrap(Codecs.encode(keyCodec, key)));
     }
 
     /// Names all that the versions of a job must agree on.

@@ -17,7 +17,7 @@ public final class Row {
     /// What one declaration's codecs make of a row.
     ///
     /// @param entry null if they cannot read it
-    /// @param key null if they cannot even read that
+    /// @param key what it is looked up by, or null if they cannot even read its key
     /// @param flaw why they cannot read it, or else null
     record Decoded(
             DeclaredTable<?, ?> table,

@@ -1,7 +1,9 @@
 package dev.tidewater.api.table;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import dev.tidewater.api.ByteWriter;
 import java.util.AbstractMap;
 import java.util.ArrayList;
@@ -15,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /// A table's rows as a job sees them. A read that would meet a row which the job's codecs cannot read throws. Before
 /// the sixth rules, such rows are left out instead.
+///
+/// Rows are kept by their keys' bytes, as Kafka compacts them. So a key that is spelled in two ways may have two rows,
+/// and if they differ, it counts as unreadable.
 final class RowMap<K, V> extends AbstractMap<K, V> {
     private final DeclaredTable<K, V> table;
     private final Rows rows;
@@ -24,21 +29,31 @@ final class RowMap<K, V> extends AbstractMap<K, V> {
     /// The flaws of the unreadable rows, by their keys if those can be read.
     private final Map<Object, String> unreadable = new HashMap<>();
 
+    /// The rows whose keys have no `equals` to find them by. An unreadable one has null.
+    private final Map<DeclaredTable.Written, @Nullable V> byBytes = new HashMap<>();
+
     @SuppressWarnings("unchecked")
     RowMap(DeclaredTable<K, V> table, Rows rows) {
         this.table = table;
         this.rows = rows;
         Map<K, V> readable = LinkedHashMap.newLinkedHashMap(rows.all().size());
         List<String> flaws = new ArrayList<>();
+        Map<Object, Row> firsts = new HashMap<>();
         for (Row row : rows.all()) {
             Row.Decoded decoded = row.decodedBy(table);
-            if (decoded.entry() == null) {
-                flaws.add(requireNonNull(decoded.flaw()));
-                if (decoded.key() != null) {
-                    unreadable.put(decoded.key(), flaws.getLast());
+            Object key = decoded.key();
+            Map.Entry<K, V> entry = (Map.Entry<K, V>) decoded.entry();
+            Row twin = key == null || table.hidesUnreadableRows() ? null : firsts.putIfAbsent(key, row);
+            if (key instanceof DeclaredTable.Written written) {
+                byBytes.put(written, entry == null ? null : entry.getValue());
+            }
+            if (entry == null || (twin != null && !Arrays.equals(twin.value(), row.value()))) {
+                flaws.add(entry == null ? requireNonNull(decoded.flaw()) : spelledTwice(requireNonNull(twin), row));
+                if (key != null) {
+                    unreadable.put(key, flaws.getLast());
                 }
-            } else {
-                readable.put((K) decoded.entry().getKey(), (V) decoded.entry().getValue());
+            } else if (twin == null) {
+                readable.put(entry.getKey(), entry.getValue());
             }
         }
         entries = Collections.unmodifiableMap(readable);
@@ -50,6 +65,11 @@ final class RowMap<K, V> extends AbstractMap<K, V> {
                                 table.topic(),
                                 flaws.size(),
                                 flaws.getFirst());
+    }
+
+    private static String spelledTwice(Row one, Row other) {
+        return "'%.100s': the same key has another row as '%.100s'"
+                .formatted(new String(one.key(), UTF_8), new String(other.key(), UTF_8));
     }
 
     /// Takes the flaw of a row that a read has met, or null if it has none.
@@ -68,12 +88,18 @@ final class RowMap<K, V> extends AbstractMap<K, V> {
     @Override
     @SuppressWarnings("unchecked")
     public @Nullable V get(Object key) {
+        if (key != null && !byBytes.isEmpty()) {
+            DeclaredTable.Written written = table.written((K) key);
+            if (byBytes.containsKey(written)) {
+                demandReadable(unreadable.get(written));
+                return byBytes.get(written);
+            }
+        }
         if (!(key instanceof byte[])) {
-            V value = entries.get(key);
-            if (value == null && flaw != null) {
+            if (flaw != null) {
                 demandReadable(unreadable.get(key));
             }
-            return value;
+            return entries.get(key);
         }
         // An array equals only itself.
         ByteWriter encoded = new ByteWriter();

@@ -1,0 +1,82 @@
+package dev.tidewater.testkit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.testing.KnownBug;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/// How a shared table finds a row by a JSON key.
+class KeysOfTablesTest {
+    private static final Codec<String> TEXT = Codecs.strings();
+
+    static final class Plain {
+        public int zone;
+
+        static Plain of(int zone) {
+            Plain key = new Plain();
+            key.zone = zone;
+            return key;
+        }
+    }
+
+    record Zone(int zone) {}
+
+    private static <K> JobTester lookingUp(Class<K> type, IntFunction<K> key) {
+        return Defined.tester(flow -> {
+            var rows = flow.sharedTable("rows", Codecs.json(type), TEXT);
+            flow.source("in", TEXT, Codecs.ints())
+                    .leftJoin("look", rows, (_, zone) -> key.apply(zone), (_, row) -> String.valueOf(row))
+                    .sink("out", TEXT);
+        });
+    }
+
+    private static void write(JobTester tester, String key, @Nullable String row) {
+        tester.sendBytes("rows", key.replace('\'', '"').getBytes(UTF_8), row == null ? null : row.getBytes(UTF_8));
+    }
+
+    @Test
+    void aKeyNeedsNoEquals() {
+        JobTester tester = lookingUp(Plain.class, Plain::of);
+        write(tester, "{'zone':1}", "one");
+        write(tester, "{ 'zone': 2 }", "two");
+        for (int zone = 1; zone <= 3; zone++) {
+            tester.send("in", "k", zone);
+        }
+
+        assertThat(Defined.output(tester)).containsExactly("one", "two", "null");
+    }
+
+    @Test
+    void aKeyWithTwoRowsRejectsItsReadersUntilOneIsDeleted() {
+        for (JobTester tester : new JobTester[] {lookingUp(Zone.class, Zone::new), lookingUp(Plain.class, Plain::of)}) {
+            write(tester, "{'zone':1}", "old");
+            write(tester, "{ 'zone':1}", "new");
+            write(tester, "{'zone':2}", "same");
+            write(tester, "{ 'zone':2}", "same");
+            tester.send("in", "k", 1);
+            tester.send("in", "k", 2);
+            write(tester, "{'zone':1}", null);
+            assertThat(Defined.output(tester)).containsExactly("same");
+            assertThat(tester.rejects()).hasSize(1);
+
+            tester.send("in", "k", 1);
+            assertThat(Defined.output(tester)).endsWith("new");
+        }
+    }
+
+    @Test
+    @KnownBug(id = "wire-4", failsWith = "the deleted row")
+    void aRowIsDeletedUnderAnotherSpelling() {
+        JobTester tester = lookingUp(Zone.class, Zone::new);
+        write(tester, "{'zone':1}", "old");
+        write(tester, "{ 'zone':1}", null);
+        tester.send("in", "k", 1);
+
+        assertThat(Defined.output(tester)).as("the deleted row").doesNotContain("old");
+    }
+}
