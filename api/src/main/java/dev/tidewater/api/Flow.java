@@ -264,7 +264,7 @@ public final class Flow {
     }
 
     <K, V> KeyedStream<K, V> exchange(String name, List<Node.Feed> feeds, Codec<K> keyCodec, Codec<V> valueCodec) {
-        return add(id -> new Node.Exchange(id, feeds, name, erase(keyCodec), erase(valueCodec)));
+        return add(id -> new Node.Exchange(id, feeds, name, erase(ProtobufKeys.around(keyCodec)), erase(valueCodec)));
     }
 
     boolean isSource(int node) {

@@ -1,0 +1,49 @@
+package dev.tidewater.api;
+
+import dev.tidewater.api.graph.Rules;
+import java.util.Arrays;
+
+/// The keys of a stage in Protobuf, which writes no bytes for a message of defaults. No key may be empty, so such a one
+/// is written as a field that no message has.
+record ProtobufKeys<K>(Codec<K> plain) implements Codec<K> {
+    /// The field with the highest number that Protobuf allows, with the value 0. Unlike a field of the message, it
+    /// stays the same through upgrades.
+    private static final byte[] DEFAULTS = {(byte) 0xf8, (byte) 0xff, (byte) 0xff, (byte) 0xff, 0x0f, 0};
+
+    /// Any other codec stays as it is.
+    static <K> Codec<K> around(Codec<K> codec) {
+        return codec.storedForm().kind().startsWith("protobuf ") && Rules.ofCaller() >= Rules.SIXTH
+                ? new ProtobufKeys<>(codec)
+                : codec;
+    }
+
+    @Override
+    public String type() {
+        return plain.type();
+    }
+
+    @Override
+    public Form storedForm() {
+        return Form.of(plain);
+    }
+
+    @Override
+    public Codec<K> forUse(Use use) {
+        return new ProtobufKeys<>(plain.forUse(use));
+    }
+
+    @Override
+    public void encode(K key, ByteWriter out) {
+        int at = out.length();
+        plain.encode(key, out);
+        if (out.length() == at) {
+            out.putBytes(DEFAULTS);
+        }
+    }
+
+    @Override
+    public K decode(byte[] bytes, int offset, int length) {
+        boolean isOfDefaults = Arrays.equals(bytes, offset, offset + length, DEFAULTS, 0, DEFAULTS.length);
+        return plain.decode(bytes, offset, isOfDefaults ? 0 : length);
+    }
+}
