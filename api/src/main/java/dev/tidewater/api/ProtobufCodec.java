@@ -1,5 +1,6 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.graph.KeepsUnknownFields;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -15,7 +16,7 @@ import java.io.UncheckedIOException;
 /// @param isReadBack whether it refuses what its own parser would not give back
 record ProtobufCodec<T extends Message>(
         Descriptor message, Parser<T> parser, int rules, ProtobufLimits limits, boolean isReadBack)
-        implements Codec<T> {
+        implements Codec<T>, KeepsUnknownFields {
     ProtobufCodec(T prototype) {
         this(prototype, Rules.ofCaller());
     }

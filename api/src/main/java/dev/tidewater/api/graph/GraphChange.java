@@ -95,7 +95,8 @@ public record GraphChange(Graph old, Graph declared, Set<String> dropped) {
                                 changedCompaction(),
                                 timersOutOfOrder(),
                                 changedTables(),
-                                joinsWithoutRows())
+                                joinsWithoutRows(),
+ TableJoin.lackingFields(old, declared, dropped).stream())
                         .flatMap(Function.identity())
                         .toList()))
                 .or(this::refusalForHiddenFields);

@@ -129,6 +129,11 @@ public final class SavedCode {
     /// another join has kept them, which would see old changes again.
     List<String> tablesToReload(Graph next, Set<String> dropped) {
         Graph old = layout().graph();
+        List<String> lacking = TableJoin.lackingFields(old, next, dropped);
+        if (!lacking.isEmpty()) {
+            throw new UserError("This code cannot take over the savepoint's rows, so nothing has changed:\n- "
+                    + String.join("\n- ", lacking));
+        }
         List<TableJoin> joins = TableJoin.in(next);
         List<TableJoin> kept =
                 joins.stream().filter(join -> join.hasRowsFrom(old, dropped)).toList();
