@@ -28,7 +28,11 @@ final class Causes {
 
     /// The stage whose timer a cause goes back to, or -1 if it goes back to an event.
     static int timerStageOf(byte[] cause) {
-        return cause[0] == 0 ? ByteBuffer.wrap(cause).getInt(1) : -1;
+        return cause[0] == 0 ? stageOf(cause) : -1;
+    }
+
+    static int stageOf(byte[] cause) {
+        return ByteBuffer.wrap(cause).getInt(1);
     }
 
     /// The cause of the `index`th record that an input sent to exchanges.

@@ -120,8 +120,14 @@ public final class LaterStages {
         records.forEach(record -> stage.run.apply(timeMs, record.cause(), record.key(), record.value(), Envelope.NONE));
     }
 
-    /// A sender has run its own timers before the records that earlier stages' timers caused.
+    /// A sender has run its own timers before the records that earlier stages' timers caused. A keyed table's changes
+    /// come before them all.
     private int precedence(Stage stage, ExchangeRecord record) {
+        if (topology.roots().get(Causes.stageOf(record.cause())) instanceof Node.Source source
+                && source.bridging().isTable()
+                && stage.run.rules(record.key(), record.timeMs()) >= Rules.SIXTH) {
+            return Integer.MAX_VALUE;
+        }
         int origin = Causes.timerStageOf(record.cause());
         boolean counts = origin >= 0 && stage.run.rules(record.key(), record.timeMs()) >= Rules.FOURTH;
         return counts ? topology.depthOf(origin) : 0;

@@ -108,7 +108,7 @@ final class Moment {
         }
         if (order == null && wanted != null && wanted.arrange(places, size, shelf::entry)) {
             order = wanted;
-        } else if (order != null && wanted == null) {
+        } else if (order != null && !order.agreesWith(wanted)) {
             unsort();
         }
         return isSorted();

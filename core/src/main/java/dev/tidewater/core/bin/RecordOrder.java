@@ -1,5 +1,7 @@
 package dev.tidewater.core.bin;
 
+import dev.tidewater.api.graph.Node;
+import java.util.BitSet;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Channel;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /// records, so its receivers must put what those timers sent before what earlier stages' timers caused.
 ///
 /// Totals come first, then the records that go back to timers, deepest stage first, and then those of events. All
-/// else goes by the causes' bytes.
+/// else goes by the causes' bytes. From [Rules#SIXTH] on, a keyed table's changes come before the timers' records.
 final class RecordOrder {
     private static final int TOTALS = -1;
     private static final int EVENTS = Integer.MAX_VALUE;
@@ -29,9 +31,18 @@ final class RecordOrder {
     /// For each stage, the most exchanges between a source and it.
     private final int[] depths;
 
-    private RecordOrder(List<Stage> stages) {
+    /// The stages whose events are the changes that come first.
+    private final BitSet tables = new BitSet();
+
+    private RecordOrder(Layout layout) {
+        List<Stage> stages = layout.stages();
         depths = new int[stages.size()];
         for (Stage stage : stages) {
+            if (layout.graph().rules() >= Rules.SIXTH
+                    && layout.graph().nodes().get(stage.root()) instanceof Node.Source source
+                    && source.bridging().isTable()) {
+                tables.set(stage.index());
+            }
             for (Channel channel : stage.channels()) {
                 if (channel instanceof Channel.Exchange(int to)) {
                     depths[to] = Math.max(depths[to], depths[stage.index()] + 1);
@@ -42,7 +53,12 @@ final class RecordOrder {
 
     /// Null under earlier rules, which go by bytes alone.
     static @Nullable RecordOrder of(Layout layout) {
-        return layout.graph().rules() >= Rules.FOURTH ? new RecordOrder(layout.stages()) : null;
+        return layout.graph().rules() >= Rules.FOURTH ? new RecordOrder(layout) : null;
+    }
+
+    /// Whether what it has arranged is in another version's order too.
+    boolean agreesWith(@Nullable RecordOrder other) {
+        return other != null && tables.equals(other.tables);
     }
 
     /// Arranges the first `count` places, which are sorted by their records' bytes. Returns whether any may have moved.
@@ -75,21 +91,22 @@ final class RecordOrder {
     }
 
     /// The stage whose timer a record goes back to, [#TOTALS] or [#EVENTS]. It rises with the bytes.
+    /// Where there are tables, an event gives its stage plus the number of stages.
     private int originOf(Slice record) {
         Slice cause = Entries.causeOf(record);
         if (Block.isIn(cause)) {
             return TOTALS;
         }
         boolean isOfTimer = cause.length() > Integer.BYTES && Entries.isTimer(cause);
-        int stage = isOfTimer ? ByteBuffer.wrap(cause.array()).getInt(cause.offset() + 1) : EVENTS;
-        return stage >= 0 && stage < depths.length ? stage : EVENTS;
+        boolean counts = isOfTimer || (!tables.isEmpty() && cause.length() > Integer.BYTES);
+        int stage = counts ? ByteBuffer.wrap(cause.array()).getInt(cause.offset() + 1) : EVENTS;
+        return stage >= 0 && stage < depths.length ? stage + (isOfTimer ? 0 : depths.length) : EVENTS;
     }
 
     private int rankOf(int origin) {
-        return switch (origin) {
-            case TOTALS -> Integer.MIN_VALUE;
-            case EVENTS -> Integer.MAX_VALUE;
-            default -> -depths[origin];
-        };
+        if (origin < depths.length) {
+            return origin == TOTALS ? Integer.MIN_VALUE : -depths[origin];
+        }
+        return tables.get(origin - depths.length) ? Integer.MIN_VALUE + 1 : Integer.MAX_VALUE;
     }
 }
