@@ -36,7 +36,10 @@ final class AvroUnits {
     }
 
     private static List<String> within(Schema schema) {
-        return AvroParts.downToRecords(schema).map(AvroUnits::of).filter(Objects::nonNull).toList();
+        return AvroParts.downToRecords(schema)
+                .map(AvroUnits::of)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     /// Unlike a `BigDecimal` or an `Instant`, which Avro converts.

@@ -1,6 +1,5 @@
 package dev.tidewater.api;
 
-import org.apache.avro.generic.IndexedRecord;
 import dev.tidewater.api.graph.Rules;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -16,6 +15,7 @@ import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericContainer;
 import org.apache.avro.generic.GenericFixed;
+import org.apache.avro.generic.IndexedRecord;
 import org.apache.avro.io.Encoder;
 import org.apache.avro.specific.SpecificData;
 import org.apache.avro.specific.SpecificDatumWriter;

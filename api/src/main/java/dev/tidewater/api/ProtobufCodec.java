@@ -1,11 +1,11 @@
 package dev.tidewater.api;
 
-import dev.tidewater.api.graph.KeepsUnknownFields;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import dev.tidewater.api.graph.KeepsUnknownFields;
 import dev.tidewater.api.graph.Rules;
 import java.io.IOException;
 import java.io.UncheckedIOException;

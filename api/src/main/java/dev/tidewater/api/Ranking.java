@@ -1,13 +1,13 @@
 package dev.tidewater.api;
 
 import dev.tidewater.api.graph.Rules;
-import java.util.function.UnaryOperator;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /// Keeps the greatest values, and of those with equal ids only the greatest. One that has dropped out can never
 /// return, so the list is all that has to be stored.

@@ -6,11 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidewater.api.Aggregate;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.TableTime;
 import dev.tidewater.api.Windows;
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.api.graph.TableJoin;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -39,9 +44,19 @@ class KeyedRowsTest {
         assertThatThrownBy(() -> new JobTester(joining(Codecs.protobuf(message, Narrow.class)))
                         .upgrade(joining(Codecs.protobuf(message, Wide.class))))
                 .hasMessageContainingAll("without [nanos]", "--drop-state look");
-        assertThatThrownBy(() ->
-                        new JobTester(joining(Codecs.json(Narrow.class))).upgrade(joining(Codecs.json(Noted.class))))
-                .hasMessageContaining("without [note]");
+    }
+
+    @Test
+    void aRestoreCanReadOneOnlyIfItDropsTheRows() {
+        Graph old = Flow.graphOf(joining(Codecs.json(Narrow.class)).get(), Map.of());
+        Graph next = Flow.graphOf(joining(Codecs.json(Noted.class)).get(), Map.of());
+
+        assertThat(TableJoin.lackingFields(old, next, Set.of()))
+                .singleElement()
+                .asString()
+                .contains("without [note]");
+        assertThat(TableJoin.lackingFields(old, next, Set.of("look"))).isEmpty();
+        assertThat(TableJoin.lackingFields(next, next, Set.of())).isEmpty();
     }
 
     @Test

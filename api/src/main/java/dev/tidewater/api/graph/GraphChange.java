@@ -96,7 +96,7 @@ public record GraphChange(Graph old, Graph declared, Set<String> dropped) {
                                 timersOutOfOrder(),
                                 changedTables(),
                                 joinsWithoutRows(),
- TableJoin.lackingFields(old, declared, dropped).stream())
+                                TableJoin.lackingFields(old, declared, dropped).stream())
                         .flatMap(Function.identity())
                         .toList()))
                 .or(this::refusalForHiddenFields);

@@ -2,10 +2,10 @@ package dev.tidewater.api.graph;
 
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Form;
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 
 /// A join with a keyed table. It keeps the table's rows as its own state, so it has to have seen the whole topic.
 ///
@@ -32,10 +32,14 @@ public record TableJoin(String name, String topic, long delayMs) {
         List<String> obstacles = new ArrayList<>();
         for (TableJoin join : in(next)) {
             if (join.hasRowsFrom(old, dropped) && !(join.codecIn(old) instanceof KeepsUnknownFields)) {
-                List<String> gained = gained(join.codecIn(old).storedForm(), join.codecIn(next).storedForm()).toList();
+                List<String> gained = gained(
+                                join.codecIn(old).storedForm(),
+                                join.codecIn(next).storedForm())
+                        .toList();
                 if (!gained.isEmpty()) {
-                    obstacles.add("the join '%1$s' has stored the rows of %2$s without %3$s: load them again, in a restore with --drop-state %1$s"
-                            .formatted(join.name, join.topic, gained));
+                    obstacles.add(
+                            "the join '%1$s' has stored the rows of %2$s without %3$s: load them again, in a restore with --drop-state %1$s"
+                                    .formatted(join.name, join.topic, gained));
                 }
             }
         }
@@ -59,7 +63,8 @@ public record TableJoin(String name, String topic, long delayMs) {
             if (before != null) {
                 return gained(before.form(), part.form());
             }
-            boolean isField = part.addition() != Form.Addition.WITHIN_A_STAGE || next.kind().equals("message");
+            boolean isField = part.addition() != Form.Addition.WITHIN_A_STAGE
+                    || next.kind().equals("message");
             return isField ? Stream.of(part.label()) : Stream.empty();
         });
     }

@@ -1,7 +1,7 @@
 package dev.tidewater.api.sharing;
 
-import org.apache.avro.util.Utf8;
 import java.util.function.Supplier;
+import org.apache.avro.util.Utf8;
 import org.jspecify.annotations.Nullable;
 
 /// An object, and what it held at first.

@@ -1,12 +1,12 @@
 package dev.tidewater.api.table;
 
-import java.nio.ByteBuffer;
-import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
 import dev.tidewater.api.SharedTable;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.api.graph.TopicInput;
 import dev.tidewater.api.guard.Failure;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Map;

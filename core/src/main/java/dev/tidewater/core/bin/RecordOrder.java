@@ -1,7 +1,6 @@
 package dev.tidewater.core.bin;
 
 import dev.tidewater.api.graph.Node;
-import java.util.BitSet;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Channel;
@@ -11,6 +10,7 @@ import dev.tidewater.core.wire.Block;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongFunction;
