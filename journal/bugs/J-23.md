@@ -1,0 +1,7 @@
+# J-23: a resize can start over
+
+- **Open.** No result is wrong.
+- **Found by** a reading of the manual.
+- **How it shows.** A leader that is replaced while it divides the state leaves all of that work to the next. An input that breaks the job fails the resize.
+- **Cause.** The division records no progress, and the two layouts judge such an input apart.
+- **Test.** There is none, and no fix was tried.
