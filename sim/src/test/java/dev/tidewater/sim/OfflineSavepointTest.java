@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidewater.api.BridgeTime;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.savepoint.Allowances;
+import dev.tidewater.sim.world.Scheduler;
 import dev.tidewater.state.savepoint.Savepoint;
 import java.io.IOException;
 import java.time.Duration;
@@ -56,11 +57,10 @@ class OfflineSavepointTest {
     @Test
     void anEventForWhichNoTableIsSettledIsUnanswered() throws IOException {
         try (Shop shop = joining()) {
-            assertThat(shop.offline.save(() -> {
-                        shop.pass(20);
-                        send(shop, "unanswered");
-                    }))
-                    .isEmpty();
+            shop.scheduler.every(Scheduler.SECOND, () -> shop.send(shop.kafka(), "in", "event"));
+            shop.pass(3);
+
+            assertThat(shop.offline.save(() -> shop.pass(10))).isEmpty();
         }
     }
 

@@ -146,13 +146,16 @@ final class Shop implements AutoCloseable {
     }
 
     void send(World kafka, String topic, String value) {
-        send(kafka, topic, value, scheduler.wallMs());
+        first(kafka, topic).produce(recordOf(value));
+    }
+
+    void send(World kafka, String topic, String value, long stampMs) {
+        first(kafka, topic).replay(0, stampMs, recordOf(value));
     }
 
     /// All records have one key.
-    void send(World kafka, String topic, String value, long stampMs) {
-        first(kafka, topic)
-                .replay(0, stampMs, new Stored.Payload("key".getBytes(UTF_8), value.getBytes(UTF_8), Map.of()));
+    private static Stored.Payload recordOf(String value) {
+        return new Stored.Payload("key".getBytes(UTF_8), value.getBytes(UTF_8), Map.of());
     }
 
     static List<String> read(World kafka, String topic) {
