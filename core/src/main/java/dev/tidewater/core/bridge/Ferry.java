@@ -1,5 +1,6 @@
 package dev.tidewater.core.bridge;
 
+import dev.tidewater.core.log.LogReader;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.ForeignCopies;
 import dev.tidewater.api.graph.Bridging;
@@ -65,6 +66,9 @@ public final class Ferry implements AutoCloseable {
     private final Rewinds rewinds;
     private final SizeLimit limit;
     private final GapWatch gaps;
+/// Null unless it has to make copies again.
+private final @Nullable StaleCopies stale;
+
     private final boolean isTable;
     private final int sliceItems;
     private final Merge merge = new Merge();
@@ -117,7 +121,9 @@ public final class Ferry implements AutoCloseable {
         this.isTable = Bridging.of(layout.graph(), share.stage().topic()).isTable();
         this.gaps = new GapWatch(
                 log, share.stage(), isTable, start, spec.startMs(share.stage().topic()), onSkip);
-        this.sliceItems = sliceItems;
+        Salvage salvage = start.knownGaps().salvage();
+this.stale = salvage == null || salvage.isPassedBy(start.offsets()) ? null : new StaleCopies(log, signer, share.home(), salvage, rewinds.reuse());
+this.sliceItems = sliceItems;
         this.clock = new BridgeClock(start);
         clock.advanceTo(spec.startMs(share.stage().topic()));
         this.migration = spec.migrationOrNone();
@@ -176,6 +182,9 @@ public final class Ferry implements AutoCloseable {
         openNewPartitions(presentMs);
         if (nowMs - probedMs >= PROBE_MS) {
             probedMs = nowMs;
+if (stale != null) {
+stale.onCopied(merge.positions());
+}
             if (clock.timing() != Timing.ARRIVAL) {
                 merge.probe(clock.earliestPresentMs());
                 log.recountPartitions();
@@ -187,13 +196,14 @@ public final class Ferry implements AutoCloseable {
             isScanning = false;
             return 0;
         }
-        Merge.Turn turn;
-        try {
+        boolean isSalvaging = stale != null && stale.advance(sliceItems, declared.delayMs());
+Merge.Turn turn;
+try {
             turn = isLoading ? load(nowMs, presentMs) : take(presentMs);
         } catch (UnknownLimit _) {
             turn = new Merge.Turn(0, 0, 0);
         }
-        isScanning = turn.scanned() > 0;
+        isScanning = turn.scanned() > 0 || isSalvaging;
         if (nowMs - announcedMs >= ANNOUNCE_MS && !gaps.isWaiting()) {
             arrears.onWatched(merge.watchedMs());
             clock.advanceTo(
@@ -280,7 +290,8 @@ public final class Ferry implements AutoCloseable {
             isLoading |= offset < stamps.loadedBefore();
             // Rows that a table has taken in may have been replaced by the history that it has not.
             long historyEnd = isTable && offset > first ? 0 : spec.historyEnd(partition);
-            merge.add(new Inflow(
+            OutsideReader.Guide guide = gaps.guide(partitions, historyEnd);
+merge.add(new Inflow(
                     log,
                     partition,
                     offset,
@@ -289,9 +300,14 @@ public final class Ferry implements AutoCloseable {
                     decompressed,
                     record -> clock.stampOf(record, stamps),
                     stampMs -> arrears.onStamp(stampMs, clock.passedMs(), clock.presentMs()),
-                    gaps.guide(partitions, historyEnd)));
-        }
-    }
+                    from -> read(partition, from, guide)));
+}
+}
+
+private LogReader read(Partition partition, long offset, OutsideReader.Guide guide) {
+OutsideReader originals = new OutsideReader(log, partition, offset, null, guide);
+return stale == null ? originals : new SalvagingReader(originals, partition.index(), isKeyless, stale);
+}
 
     private void copy(int partition, LogRecord original) {
         LogRecord record = isKeyless ? PartitionKeyed.of(original, partition) : original;

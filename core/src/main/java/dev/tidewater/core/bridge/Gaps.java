@@ -1,5 +1,6 @@
 package dev.tidewater.core.bridge;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -17,17 +18,18 @@ import java.util.stream.Stream;
 /// @param accepted those that the operator lets it pass
 /// @param levelMs it has read all that the topic held at this time, or 0 if that is not known
 /// @param readTo for each partition, how far it had read before an accepted loss made it begin again
+/// @param salvage null unless a loss has done that
 public record Gaps(
         List<Gap> found,
         List<Gap> accepted,
         long levelMs,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        Map<Integer, Long> readTo) {
+        Map<Integer, Long> readTo, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Salvage salvage) {
     public static final Gaps NONE = new Gaps(List.of(), List.of(), 0);
 
     Gaps(List<Gap> found, List<Gap> accepted, long levelMs) {
-        this(found, accepted, levelMs, Map.of());
+        this(found, accepted, levelMs, Map.of(), null);
     }
 
     /// An accepted gap may grow until the bridge is past it.
@@ -42,8 +44,15 @@ public record Gaps(
                 latest(found, other.found),
                 latest(accepted, other.accepted),
                 Math.max(levelMs, other.levelMs),
-                furthest);
-    }
+                furthest, salvage == null || (other.salvage != null && other.salvage.rollback() > salvage.rollback()) ? other.salvage : salvage);
+}
+
+/// What it had read beyond a doubt may have been other records, and so excuses no gap.
+Gaps with(Salvage next) {
+Map<Integer, Long> left = new TreeMap<>(readTo);
+next.doubts().stream().filter(doubt -> doubt.rollback() == next.rollback()).forEach(doubt -> left.computeIfPresent(doubt.partition(), (_, reached) -> Math.min(reached, doubt.from())));
+return new Gaps(found, accepted, levelMs, left, next);
+}
 
     /// The same after a partition has gone back to an offset.
     Gaps noFurtherThan(int partition, long offset) {
@@ -51,7 +60,7 @@ public record Gaps(
         left.computeIfPresent(partition, (_, reached) -> Math.min(reached, offset));
         UnaryOperator<List<Gap>> others =
                 all -> all.stream().filter(gap -> gap.partition() != partition).toList();
-        return new Gaps(others.apply(found), others.apply(accepted), levelMs, left);
+        return new Gaps(others.apply(found), others.apply(accepted), levelMs, left, salvage);
     }
 
     private static List<Gap> latest(List<Gap> some, List<Gap> others) {

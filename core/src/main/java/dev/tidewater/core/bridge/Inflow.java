@@ -1,5 +1,6 @@
 package dev.tidewater.core.bridge;
 
+import java.util.function.LongFunction;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
@@ -46,11 +47,11 @@ final class Inflow implements AutoCloseable {
             DecompressionBudget budget,
             ToLongFunction<LogRecord> stampOf,
             LongConsumer onStamp,
-            OutsideReader.Guide guide) {
+            LongFunction<LogReader> readFrom) {
         this.partition = partition;
-        this.records = new OutsideReader(log, partition, offset, null, guide);
+        this.records = readFrom.apply(offset);
         this.budget = budget;
-        this.scout = new Scout(log, partition, blockOffsets, stampOf, onStamp, guide);
+        this.scout = new Scout(readFrom, blockOffsets, stampOf, onStamp);
         this.onStamp = onStamp;
         this.drainage = new Drainage(log, partition, mayHaveBeenOut);
         this.backlogOffsets = BACKLOG_BLOCKS * blockOffsets;

@@ -109,8 +109,13 @@ public final class OutsideReader extends ForwardingReader {
         return true;
     }
 
-    @Override
-    public void advance() {
+    /// Retention or compaction may have removed records before this offset, as far as it has read.
+long removedTo() {
+return Math.max(records.compactedTo(), lastDeleted == null ? 0 : lastDeleted.to());
+}
+
+@Override
+public void advance() {
         records.advance();
         position++;
     }

@@ -1,5 +1,6 @@
 package dev.tidewater.core.bridge;
 
+import java.util.function.LongFunction;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
@@ -17,12 +18,11 @@ final class Scout implements AutoCloseable {
     /// The least timestamp of all that has been scanned after the block before. One has it that lies before `end`.
     private record Block(long end, long leastMs) {}
 
-    private final Log log;
-    private final Partition partition;
+    private final LongFunction<LogReader> readFrom;
     private final int blockOffsets;
     private final ToLongFunction<LogRecord> stampOf;
     private final LongConsumer onStamp;
-    private final OutsideReader.Guide guide;
+    
     /// Both their ends and their timestamps ascend.
     private final Deque<Block> blocks = new ArrayDeque<>();
 
@@ -32,16 +32,12 @@ final class Scout implements AutoCloseable {
     private long overtakenMs = Long.MAX_VALUE;
 
     Scout(
-            Log log,
-            Partition partition,
+            LongFunction<LogReader> readFrom,
             int blockOffsets,
             ToLongFunction<LogRecord> stampOf,
-            LongConsumer onStamp,
-            OutsideReader.Guide guide) {
-        this.guide = guide;
+            LongConsumer onStamp) {
         this.stampOf = stampOf;
-        this.log = log;
-        this.partition = partition;
+        this.readFrom = readFrom;
         this.blockOffsets = blockOffsets;
         this.onStamp = onStamp;
     }
@@ -57,7 +53,7 @@ final class Scout implements AutoCloseable {
             overtakenMs = Long.MAX_VALUE;
         }
         if (records == null) {
-            records = new OutsideReader(log, partition, Math.max(position, copied), null, guide);
+            records = readFrom.apply(Math.max(position, copied));
         }
         int count = 0;
         for (LogRecord record; count < limit && (record = records.peek()) != null; records.advance(), count++) {

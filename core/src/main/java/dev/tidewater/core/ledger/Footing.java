@@ -1,5 +1,6 @@
 package dev.tidewater.core.ledger;
 
+import dev.tidewater.core.bridge.Salvage;
 import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.model.BinSet;
@@ -140,7 +141,11 @@ public record Footing(
         return new Footing(generation, starts, writers, rewinds, bridged.backTo(earlier), rejections);
     }
 
-    /// The same after one of the partitions that the lane reads has gone back to an offset, while its state has not.
+    public Footing with(Salvage salvage) {
+return new Footing(generation, starts, writers, rewinds, bridged.with(salvage), rejections);
+}
+
+/// The same after one of the partitions that the lane reads has gone back to an offset, while its state has not.
     public Footing rewound(int partition, long offset) {
         return new Footing(
                 generation,

@@ -133,7 +133,8 @@ final class Resumption {
         Stage stage = damage.layout().stage(lane.id().stage());
         List<Partition> sinks = stage.sinks(lane.id().index());
         Footing present = Objects.requireNonNull(presents.get(lane.id()));
-        Footing footing = basis.footing(lane.id(), present.before(number));
+        Footing chosen = basis.footing(lane.id(), present.before(number));
+Footing footing = new Salvages(number, basis, damage, points, remains).of(stage).map(chosen::with).orElse(chosen);
         List<Offsets> doubted = IntStream.range(0, sinks.size())
                 .mapToObj(sink -> new Offsets(
                         doubtedFrom(

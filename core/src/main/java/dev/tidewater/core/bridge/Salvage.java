@@ -1,0 +1,37 @@
+package dev.tidewater.core.bridge;
+
+import dev.tidewater.core.log.Offsets;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/// Tells a bridge that has gone back where its earlier copies are. They stand in for the originals that compaction or
+/// retention has removed since.
+///
+/// @param rollback the number of the one that has taken it back
+/// @param copies for each home lane, the offsets among which they lie
+/// @param ends where the bridged partitions ended then
+/// @param doubts one for each loss in the bridged topic after which nobody has said where the new records begin
+public record Salvage(int rollback, List<Offsets> copies, List<Long> ends, List<Doubt> doubts) {
+    /// A copy from before the rollback may be that of a lost record, if its original had this offset or a later one.
+    public record Doubt(int rollback, int partition, long from) {}
+
+    long end(int partition) {
+        return partition < ends.size() ? ends.get(partition) : 0;
+    }
+
+    boolean isPassedBy(Map<Integer, Long> offsets) {
+        return IntStream.range(0, ends.size()).allMatch(partition -> offsets.getOrDefault(partition, 0L) >= end(partition));
+    }
+
+    /// The same for a bridge that still needs what an earlier rollback had left it.
+    Salvage after(Salvage earlier) {
+        List<Offsets> both = IntStream.range(0, copies.size())
+                .mapToObj(lane -> lane < earlier.copies.size()
+                        ? new Offsets(Math.min(earlier.copies.get(lane).from(), copies.get(lane).from()), copies.get(lane).to())
+                        : copies.get(lane))
+                .toList();
+        return new Salvage(rollback, both, ends, Stream.concat(earlier.doubts.stream(), doubts.stream()).distinct().toList());
+    }
+}
