@@ -1,6 +1,5 @@
 package dev.tidewater.sim;
 
-import dev.tidewater.sim.world.Scheduler;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.log.Cleaner;
 import dev.tidewater.sim.log.SimPartition;
+import dev.tidewater.sim.world.Scheduler;
 import dev.tidewater.testing.KnownBug;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -21,9 +21,9 @@ class SalvageTest {
 
     private final long firstEnd;
 
-SalvageTest() {
-scene.pass(31); // That is just after a seal.
-firstEnd = copies(0).end();
+    SalvageTest() {
+        scene.pass(31); // That is just after a seal.
+        firstEnd = copies(0).end();
     }
 
     @AfterEach
@@ -34,25 +34,27 @@ firstEnd = copies(0).end();
     @Test
     void compactedRecordsCountInAWholeLaneAndInOneThatHasLostOthers() {
         send(0, 2);
-long end = copies(0).end();
-send(1, 3);
-send(0, 1);
-scene.pass(5);
-scene.world.brokers().goBack(copies(0), end);
+        long end = copies(0).end();
+        send(1, 3);
+        send(0, 1);
+        scene.pass(5);
+        scene.world.brokers().goBack(copies(0), end);
         send(0, 1);
         Cleaner.compact(scene.source);
-        assertThat(countAfterAcceptance()).as("all but the one that has neither copy nor original").isEqualTo(6);
+        assertThat(countAfterAcceptance())
+                .as("all but the one that has neither copy nor original")
+                .isEqualTo(6);
     }
 
     @Test
     void soDoExpiredOnesAlsoAfterASecondLoss() {
         send(1, 5);
-scene.pass(5);
-scene.source.trim(scene.source.end());
-loseFrontiers();
+        scene.pass(5);
+        scene.source.trim(scene.source.end());
+        loseFrontiers();
         assertThat(countAfterAcceptance()).isEqualTo(5);
         loseFrontiers();
-assertThat(countAfterAcceptance()).isEqualTo(6);
+        assertThat(countAfterAcceptance()).isEqualTo(6);
     }
 
     @Test
@@ -71,12 +73,14 @@ assertThat(countAfterAcceptance()).isEqualTo(6);
         send(0, 3);
         long end = scene.source.end();
         send(0, 4);
-scene.pass(5);
+        scene.pass(5);
         scene.world.brokers().goBack(scene.source, end);
         scene.pass(10);
         send(1, 5);
         Cleaner.compact(scene.source);
-        assertThat(countAfterAcceptance()).as("the first three, and the last of the new ones").isEqualTo(4);
+        assertThat(countAfterAcceptance())
+                .as("the first three, and the last of the new ones")
+                .isEqualTo(4);
     }
 
     @Test
@@ -85,7 +89,7 @@ scene.pass(5);
         send(0, 3);
         long end = scene.source.end();
         send(1, 1);
-scene.pass(5);
+        scene.pass(5);
         scene.world.brokers().goBack(scene.source, end);
         scene.pass(10);
         send(0, 1);
@@ -98,9 +102,9 @@ scene.pass(5);
     }
 
     /// That breaks every restore point since the first record.
-private void loseFrontiers() {
-scene.pass(5);
-scene.world.brokers().goBack(copies(0), firstEnd);
+    private void loseFrontiers() {
+        scene.pass(5);
+        scene.world.brokers().goBack(copies(0), firstEnd);
     }
 
     private String keyOf(int lane) {
@@ -113,7 +117,7 @@ scene.world.brokers().goBack(copies(0), firstEnd);
 
     private void send(int lane, int records) {
         IntStream.range(0, records).forEach(_ -> scene.send(keyOf(lane), "at" + scene.source.end()));
-scene.world.scheduler().runFor(100 * Scheduler.MS);
+        scene.world.scheduler().runFor(100 * Scheduler.MS);
     }
 
     /// It asks with one more record, which it leaves out.

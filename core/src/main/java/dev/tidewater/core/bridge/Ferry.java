@@ -1,6 +1,5 @@
 package dev.tidewater.core.bridge;
 
-import dev.tidewater.core.log.LogReader;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.ForeignCopies;
 import dev.tidewater.api.graph.Bridging;
@@ -11,6 +10,7 @@ import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogGapException;
+import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
@@ -66,8 +66,8 @@ public final class Ferry implements AutoCloseable {
     private final Rewinds rewinds;
     private final SizeLimit limit;
     private final GapWatch gaps;
-/// Null unless it has to make copies again.
-private final @Nullable StaleCopies stale;
+    /// Null unless it has to make copies again.
+    private final @Nullable StaleCopies stale;
 
     private final boolean isTable;
     private final int sliceItems;
@@ -122,8 +122,10 @@ private final @Nullable StaleCopies stale;
         this.gaps = new GapWatch(
                 log, share.stage(), isTable, start, spec.startMs(share.stage().topic()), onSkip);
         Salvage salvage = start.knownGaps().salvage();
-this.stale = salvage == null || salvage.isPassedBy(start.offsets()) ? null : new StaleCopies(log, signer, share.home(), salvage, rewinds.reuse());
-this.sliceItems = sliceItems;
+        this.stale = salvage == null || salvage.isPassedBy(start.offsets())
+                ? null
+                : new StaleCopies(log, signer, share.home(), salvage, rewinds.reuse());
+        this.sliceItems = sliceItems;
         this.clock = new BridgeClock(start);
         clock.advanceTo(spec.startMs(share.stage().topic()));
         this.migration = spec.migrationOrNone();
@@ -182,9 +184,9 @@ this.sliceItems = sliceItems;
         openNewPartitions(presentMs);
         if (nowMs - probedMs >= PROBE_MS) {
             probedMs = nowMs;
-if (stale != null) {
-stale.onCopied(merge.positions());
-}
+            if (stale != null) {
+                stale.onCopied(merge.positions());
+            }
             if (clock.timing() != Timing.ARRIVAL) {
                 merge.probe(clock.earliestPresentMs());
                 log.recountPartitions();
@@ -197,8 +199,8 @@ stale.onCopied(merge.positions());
             return 0;
         }
         boolean isSalvaging = stale != null && stale.advance(sliceItems, declared.delayMs());
-Merge.Turn turn;
-try {
+        Merge.Turn turn;
+        try {
             turn = isLoading ? load(nowMs, presentMs) : take(presentMs);
         } catch (UnknownLimit _) {
             turn = new Merge.Turn(0, 0, 0);
@@ -291,7 +293,7 @@ try {
             // Rows that a table has taken in may have been replaced by the history that it has not.
             long historyEnd = isTable && offset > first ? 0 : spec.historyEnd(partition);
             OutsideReader.Guide guide = gaps.guide(partitions, historyEnd);
-merge.add(new Inflow(
+            merge.add(new Inflow(
                     log,
                     partition,
                     offset,
@@ -301,13 +303,13 @@ merge.add(new Inflow(
                     record -> clock.stampOf(record, stamps),
                     stampMs -> arrears.onStamp(stampMs, clock.passedMs(), clock.presentMs()),
                     from -> read(partition, from, guide)));
-}
-}
+        }
+    }
 
-private LogReader read(Partition partition, long offset, OutsideReader.Guide guide) {
-OutsideReader originals = new OutsideReader(log, partition, offset, null, guide);
-return stale == null ? originals : new SalvagingReader(originals, partition.index(), isKeyless, stale);
-}
+    private LogReader read(Partition partition, long offset, OutsideReader.Guide guide) {
+        OutsideReader originals = new OutsideReader(log, partition, offset, null, guide);
+        return stale == null ? originals : new SalvagingReader(originals, partition.index(), isKeyless, stale);
+    }
 
     private void copy(int partition, LogRecord original) {
         LogRecord record = isKeyless ? PartitionKeyed.of(original, partition) : original;

@@ -1,6 +1,5 @@
 package dev.tidewater.core.bridge;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// What a bridge knows of the [Gap]s in its topic. Any two add up. Each list has the latest one of each kind in each
 /// partition.
@@ -25,7 +25,9 @@ public record Gaps(
         long levelMs,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        Map<Integer, Long> readTo, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Salvage salvage) {
+        Map<Integer, Long> readTo,
+
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Salvage salvage) {
     public static final Gaps NONE = new Gaps(List.of(), List.of(), 0);
 
     Gaps(List<Gap> found, List<Gap> accepted, long levelMs) {
@@ -44,15 +46,21 @@ public record Gaps(
                 latest(found, other.found),
                 latest(accepted, other.accepted),
                 Math.max(levelMs, other.levelMs),
-                furthest, salvage == null || (other.salvage != null && other.salvage.rollback() > salvage.rollback()) ? other.salvage : salvage);
-}
+                furthest,
+                salvage == null || (other.salvage != null && other.salvage.rollback() > salvage.rollback())
+                        ? other.salvage
+                        : salvage);
+    }
 
-/// What it had read beyond a doubt may have been other records, and so excuses no gap.
-Gaps with(Salvage next) {
-Map<Integer, Long> left = new TreeMap<>(readTo);
-next.doubts().stream().filter(doubt -> doubt.rollback() == next.rollback()).forEach(doubt -> left.computeIfPresent(doubt.partition(), (_, reached) -> Math.min(reached, doubt.from())));
-return new Gaps(found, accepted, levelMs, left, next);
-}
+    /// What it had read beyond a doubt may have been other records, and so excuses no gap.
+    Gaps with(Salvage next) {
+        Map<Integer, Long> left = new TreeMap<>(readTo);
+        next.doubts().stream()
+                .filter(doubt -> doubt.rollback() == next.rollback())
+                .forEach(doubt ->
+                        left.computeIfPresent(doubt.partition(), (_, reached) -> Math.min(reached, doubt.from())));
+        return new Gaps(found, accepted, levelMs, left, next);
+    }
 
     /// The same after a partition has gone back to an offset.
     Gaps noFurtherThan(int partition, long offset) {

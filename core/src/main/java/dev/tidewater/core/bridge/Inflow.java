@@ -1,12 +1,12 @@
 package dev.tidewater.core.bridge;
 
-import java.util.function.LongFunction;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 
 /// One partition of a bridged topic: its next records, and what is known of the timestamps that are still to come.

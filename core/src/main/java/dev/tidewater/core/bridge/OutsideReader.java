@@ -110,12 +110,12 @@ public final class OutsideReader extends ForwardingReader {
     }
 
     /// Retention or compaction may have removed records before this offset, as far as it has read.
-long removedTo() {
-return Math.max(records.compactedTo(), lastDeleted == null ? 0 : lastDeleted.to());
-}
+    long removedTo() {
+        return Math.max(records.compactedTo(), lastDeleted == null ? 0 : lastDeleted.to());
+    }
 
-@Override
-public void advance() {
+    @Override
+    public void advance() {
         records.advance();
         position++;
     }

@@ -106,19 +106,24 @@ public record Progress(
     /// Goes back to earlier progress. The rollback that asks for this shuts out old ferries too.
     /// What it has read since may be gone, and that needs no second consent.
     public Progress backTo(Progress then) {
-        Gaps read = new Gaps(List.of(), List.of(), 0, knownGaps().readTo(), knownGaps().salvage())
+        Gaps read = new Gaps(
+                        List.of(),
+                        List.of(),
+                        0,
+                        knownGaps().readTo(),
+                        knownGaps().salvage())
                 .plus(new Gaps(List.of(), List.of(), 0, offsets, null));
         return then.plus(new Progress(Map.of(), 0, 0, null, 0, null, null, null, fenced, read));
     }
 
     /// The same once a rollback has made its later copies stale.
-public Progress with(Salvage next) {
-Salvage last = knownGaps().salvage();
-Gaps known = knownGaps().with(last == null || last.isPassedBy(offsets) ? next : next.after(last));
-return new Progress(offsets, timeMs, heardMs, skip, skippedMs, earlier, late, waitingMs, fenced, known);
-}
+    public Progress with(Salvage next) {
+        Salvage last = knownGaps().salvage();
+        Gaps known = knownGaps().with(last == null || last.isPassedBy(offsets) ? next : next.after(last));
+        return new Progress(offsets, timeMs, heardMs, skip, skippedMs, earlier, late, waitingMs, fenced, known);
+    }
 
-public Progress plus(Progress other) {
+    public Progress plus(Progress other) {
         Map<Integer, Long> furthest = new TreeMap<>(offsets);
         other.offsets.forEach((partition, offset) -> furthest.merge(partition, offset, Math::max));
         Map<Integer, Long> latestMs = new TreeMap<>(waiting());

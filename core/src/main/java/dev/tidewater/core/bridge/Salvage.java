@@ -22,16 +22,27 @@ public record Salvage(int rollback, List<Offsets> copies, List<Long> ends, List<
     }
 
     boolean isPassedBy(Map<Integer, Long> offsets) {
-        return IntStream.range(0, ends.size()).allMatch(partition -> offsets.getOrDefault(partition, 0L) >= end(partition));
+        return IntStream.range(0, ends.size())
+                .allMatch(partition -> offsets.getOrDefault(partition, 0L) >= end(partition));
     }
 
     /// The same for a bridge that still needs what an earlier rollback had left it.
     Salvage after(Salvage earlier) {
         List<Offsets> both = IntStream.range(0, copies.size())
                 .mapToObj(lane -> lane < earlier.copies.size()
-                        ? new Offsets(Math.min(earlier.copies.get(lane).from(), copies.get(lane).from()), copies.get(lane).to())
+                        ? new Offsets(
+                                Math.min(
+                                        earlier.copies.get(lane).from(),
+                                        copies.get(lane).from()),
+                                copies.get(lane).to())
                         : copies.get(lane))
                 .toList();
-        return new Salvage(rollback, both, ends, Stream.concat(earlier.doubts.stream(), doubts.stream()).distinct().toList());
+        return new Salvage(
+                rollback,
+                both,
+                ends,
+                Stream.concat(earlier.doubts.stream(), doubts.stream())
+                        .distinct()
+                        .toList());
     }
 }

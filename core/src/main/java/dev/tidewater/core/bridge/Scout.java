@@ -1,14 +1,12 @@
 package dev.tidewater.core.bridge;
 
-import java.util.function.LongFunction;
-import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
-import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.wire.SourceTime;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +20,7 @@ final class Scout implements AutoCloseable {
     private final int blockOffsets;
     private final ToLongFunction<LogRecord> stampOf;
     private final LongConsumer onStamp;
-    
+
     /// Both their ends and their timestamps ascend.
     private final Deque<Block> blocks = new ArrayDeque<>();
 
@@ -31,11 +29,7 @@ final class Scout implements AutoCloseable {
     private long highestMs;
     private long overtakenMs = Long.MAX_VALUE;
 
-    Scout(
-            LongFunction<LogReader> readFrom,
-            int blockOffsets,
-            ToLongFunction<LogRecord> stampOf,
-            LongConsumer onStamp) {
+    Scout(LongFunction<LogReader> readFrom, int blockOffsets, ToLongFunction<LogRecord> stampOf, LongConsumer onStamp) {
         this.stampOf = stampOf;
         this.readFrom = readFrom;
         this.blockOffsets = blockOffsets;

@@ -109,7 +109,8 @@ final class StaleCopies implements AutoCloseable {
     }
 
     private boolean step(Reading reading) {
-        LogReader records = reader != null ? reader : open(reading, reading.offsets().from());
+        LogReader records =
+                reader != null ? reader : open(reading, reading.offsets().from());
         LogRecord record;
         try {
             record = records.peek();
@@ -117,7 +118,8 @@ final class StaleCopies implements AutoCloseable {
             var _ = open(reading, e.start());
             return true;
         }
-        if ((record == null ? records.position() : record.offset()) >= reading.offsets().to()) {
+        if ((record == null ? records.position() : record.offset())
+                >= reading.offsets().to()) {
             close();
             readings.remove().done().complete(true);
             return true;
@@ -150,9 +152,11 @@ final class StaleCopies implements AutoCloseable {
 
     private boolean isIndexed() {
         if (indexed == null) {
-            indexed = CompletableFuture.allOf(IntStream.range(0, salvage.copies().size())
-                    .mapToObj(lane -> read(lane, salvage.copies().get(lane), (copy, origin) -> index(lane, copy, origin)))
-                    .toArray(CompletableFuture<?>[]::new));
+            indexed =
+                    CompletableFuture.allOf(IntStream.range(0, salvage.copies().size())
+                            .mapToObj(lane ->
+                                    read(lane, salvage.copies().get(lane), (copy, origin) -> index(lane, copy, origin)))
+                            .toArray(CompletableFuture<?>[]::new));
         }
         return indexed.isDone();
     }
@@ -167,7 +171,10 @@ final class StaleCopies implements AutoCloseable {
     private CompletableFuture<List<StaleCopy>> load(Stretch stretch) {
         CompletableFuture<List<StaleCopy>> loaded = held.computeIfAbsent(stretch, _ -> {
             List<StaleCopy> copies = new ArrayList<>();
-            return read(stretch.lane, stretch.offsets, (copy, origin) -> copies.add(StaleCopy.of(copy, origin, delayMs)))
+            return read(
+                            stretch.lane,
+                            stretch.offsets,
+                            (copy, origin) -> copies.add(StaleCopy.of(copy, origin, delayMs)))
                     .thenApply(_ -> copies);
         });
         if (held.size() > HELD_STRETCHES) {
@@ -177,13 +184,13 @@ final class StaleCopies implements AutoCloseable {
     }
 
     /// Frees its memory once the ferry has no more use for it.
-void onCopied(Map<Integer, Long> offsets) {
-if (salvage.isPassedBy(offsets)) {
-held.clear();
-}
-}
+    void onCopied(Map<Integer, Long> offsets) {
+        if (salvage.isPassedBy(offsets)) {
+            held.clear();
+        }
+    }
 
-Search search(int partition) {
+    Search search(int partition) {
         return new Search(partition);
     }
 
@@ -206,7 +213,8 @@ Search search(int partition) {
                 return null;
             }
             if (unread == null) {
-                unread = new PriorityQueue<>(Comparator.comparingLong(each -> each.originalsIn(partition).from()));
+                unread = new PriorityQueue<>(Comparator.comparingLong(
+                        each -> each.originalsIn(partition).from()));
                 unread.addAll(stretches);
             }
             while (loading.isDone()) {
@@ -226,7 +234,8 @@ Search search(int partition) {
         private void take(List<StaleCopy> copies) {
             copies.stream()
                     .filter(copy -> copy.origin().lane().index() == partition)
-                    .forEach(copy -> found.computeIfAbsent(copy.offset(), _ -> new ArrayList<>()).add(copy));
+                    .forEach(copy -> found.computeIfAbsent(copy.offset(), _ -> new ArrayList<>())
+                            .add(copy));
         }
     }
 

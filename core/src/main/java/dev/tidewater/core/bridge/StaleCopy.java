@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.Headers;
 import dev.tidewater.api.graph.Envelope;
+import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.RollbackHeader;

@@ -1,7 +1,7 @@
 package dev.tidewater.core.ledger;
 
-import dev.tidewater.core.bridge.Salvage;
 import dev.tidewater.core.bridge.Progress;
+import dev.tidewater.core.bridge.Salvage;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.state.CheckpointId;
@@ -142,10 +142,10 @@ public record Footing(
     }
 
     public Footing with(Salvage salvage) {
-return new Footing(generation, starts, writers, rewinds, bridged.with(salvage), rejections);
-}
+        return new Footing(generation, starts, writers, rewinds, bridged.with(salvage), rejections);
+    }
 
-/// The same after one of the partitions that the lane reads has gone back to an offset, while its state has not.
+    /// The same after one of the partitions that the lane reads has gone back to an offset, while its state has not.
     public Footing rewound(int partition, long offset) {
         return new Footing(
                 generation,

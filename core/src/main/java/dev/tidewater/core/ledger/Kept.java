@@ -2,16 +2,20 @@ package dev.tidewater.core.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.wire.Block;
+import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.ExchangeValue;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.OutputPosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /// What a [Rollback] leaves as it is in one lane, because it comes from lost records and could not be made again.
 ///
@@ -19,7 +23,13 @@ import java.util.Map;
 /// @param copiesTo in a source's lane, the offset before which it passes over no copy of a record from before the loss
 /// @param newFromMs by the index of each of that source's lanes that lost records, the time of its first new one
 /// @param sent in an exchange's lane, the records that it does not pass over
-public record Kept(List<Footing.Start> starts, long copiesTo, Map<Integer, Long> newFromMs, List<Sent> sent) {
+/// @param judgesBlocks false before format 6, when a total was spared only if it listed a kept bin
+public record Kept(
+        List<Footing.Start> starts,
+        long copiesTo,
+        Map<Integer, Long> newFromMs,
+        List<Sent> sent,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean judgesBlocks) {
     private static final byte[] ORIGIN_HEADER = Origin.HEADER.getBytes(UTF_8);
     private static final byte[] POSITION_HEADER = OutputPosition.HEADER.getBytes(UTF_8);
 
@@ -37,6 +47,16 @@ public record Kept(List<Footing.Start> starts, long copiesTo, Map<Integer, Long>
                             ? new ExchangeValue().read(record.value()).arrivalOffsetIn(stage) < offset
                             : position.timeMs() < timeMs);
         }
+
+        private boolean hasPartIn(Block block, long totalMs) {
+            return block.stage() == stage
+                    && totalMs <= timeMs
+                    && IntStream.range(block.first(), block.end()).anyMatch(bins::contains);
+        }
+    }
+
+    public Kept judgingBlocks() {
+        return new Kept(starts, copiesTo, newFromMs, sent, true);
     }
 
     /// @param passed the rollback's
@@ -59,7 +79,15 @@ public record Kept(List<Footing.Start> starts, long copiesTo, Map<Integer, Long>
 
     /// A total that other bins share is spared whole. What they send again is within its block, and so a repeat.
     private boolean sparesSent(LogRecord record) {
-        Slice header = sent.isEmpty() ? null : record.header(POSITION_HEADER);
+        if (sent.isEmpty() || Control.isIn(record)) {
+            return false;
+        }
+        ExchangeValue value = new ExchangeValue().read(record.value());
+        if (judgesBlocks && Block.isIn(value.cause)) {
+            Block senders = Block.read(value.cause);
+            return sent.stream().anyMatch(some -> some.hasPartIn(senders, value.timeMs));
+        }
+        Slice header = record.header(POSITION_HEADER);
         List<OutputPosition> positions = new ArrayList<>();
         if (header != null) {
             OutputPosition.forEachIn(header, positions::add);

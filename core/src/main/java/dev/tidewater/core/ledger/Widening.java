@@ -145,7 +145,12 @@ public record Widening(Stage stage) {
                 old.unsent(),
                 kept == null
                         ? null
-                        : new Kept(each(kept.starts(), this::of), kept.copiesTo(), kept.newFromMs(), kept.sent()),
+                        : new Kept(
+                                each(kept.starts(), this::of),
+                                kept.copiesTo(),
+                                kept.newFromMs(),
+                                kept.sent(),
+                                kept.judgesBlocks()),
                 old.announced(),
                 old.stop());
     }

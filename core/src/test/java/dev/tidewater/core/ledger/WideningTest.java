@@ -115,7 +115,8 @@ class WideningTest {
     }
 
     private static Resumed resumed(List<Long> offsets, List<Offsets> doubted) {
-        Kept kept = new Kept(List.of(new Footing.Start(BIN, at(4, offsets), at(3, offsets))), 9, Map.of(), List.of());
+        Kept kept =
+                new Kept(List.of(new Footing.Start(BIN, at(4, offsets), at(3, offsets))), 9, Map.of(), List.of(), true);
         Rollback rollback = new Rollback(
                 1,
                 4,

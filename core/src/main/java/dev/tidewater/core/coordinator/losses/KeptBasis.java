@@ -384,13 +384,13 @@ final class KeptBasis implements Basis {
     public Kept kept(LaneId lane) {
         Stage stage = stageOf(lane);
         if (!forwardsAgain(stage)) {
-            return new Kept(keptStarts(lane), 0, Map.of(), sentByKept(stage));
+            return new Kept(keptStarts(lane), 0, Map.of(), sentByKept(stage), false);
         }
         // The copies of a damaged lane's new records get other origins, so their earlier ones must not count.
         Map<Integer, Long> newFromMs = lanesOf(stage)
                 .filter(this::isDamaged)
                 .collect(Collectors.toMap(LaneId::index, origin -> lost.firstNewMs(inputOf(origin))));
-        return new Kept(keptStarts(lane), survivedTo(lane), newFromMs, List.of());
+        return new Kept(keptStarts(lane), survivedTo(lane), newFromMs, List.of(), false);
     }
 
     private List<Kept.Sent> sentByKept(Stage exchange) {

@@ -3,6 +3,7 @@ package dev.tidewater.core.coordinator.losses;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Footing;
+import dev.tidewater.core.ledger.Kept;
 import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.ledger.Widening;
 import dev.tidewater.core.log.Landmark;
@@ -14,6 +15,7 @@ import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.model.Channel;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
@@ -134,7 +136,10 @@ final class Resumption {
         List<Partition> sinks = stage.sinks(lane.id().index());
         Footing present = Objects.requireNonNull(presents.get(lane.id()));
         Footing chosen = basis.footing(lane.id(), present.before(number));
-Footing footing = new Salvages(number, basis, damage, points, remains).of(stage).map(chosen::with).orElse(chosen);
+        Footing footing = new Salvages(number, basis, damage, points, remains)
+                .of(stage)
+                .map(chosen::with)
+                .orElse(chosen);
         List<Offsets> doubted = IntStream.range(0, sinks.size())
                 .mapToObj(sink -> new Offsets(
                         doubtedFrom(
@@ -145,6 +150,7 @@ Footing footing = new Salvages(number, basis, damage, points, remains).of(stage)
                         remains.end(sinks.get(sink))))
                 .toList();
         long throughMs = sinks.stream().mapToLong(remains::lastStampMs).reduce(presentMs, Math::max) + AHEAD_MS;
+        Kept kept = basis.kept(lane.id());
         return new Start(
                 lane,
                 footing.withCheckpoints(old -> old.scannedFrom(scanStarts(old, sinks, doubted)))
@@ -155,7 +161,7 @@ Footing footing = new Salvages(number, basis, damage, points, remains).of(stage)
                                 throughMs,
                                 ceiling(lane),
                                 unsent(stage),
-                                basis.kept(lane.id()),
+                                kept != null && lane.ledger().format() >= Formats.SIXTH ? kept.judgingBlocks() : kept,
                                 announcement(lane.id(), footing, present),
                                 basis instanceof PointBasis back ? back.stop(lane.id()) : null),
                 doubted.stream().map(Offsets::to).toList(),

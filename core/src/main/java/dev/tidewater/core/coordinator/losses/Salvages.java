@@ -28,13 +28,20 @@ record Salvages(int rollback, Basis basis, Damage damage, List<RestorePoint> poi
             long end = remains.end(home.partition(lane));
             copies.add(new Offsets(Math.clamp(passed.from(), 0, end), end));
         }
-        int atFirst = damage.layout().spec().startOffsets().getOrDefault(stage.topic(), List.of()).size();
-List<Partition> bridged = IntStream.range(0, Math.max(atFirst, remains.partitions(stage.topic()))).mapToObj(stage::partition).toList();
+        int atFirst = damage.layout()
+                .spec()
+                .startOffsets()
+                .getOrDefault(stage.topic(), List.of())
+                .size();
+        List<Partition> bridged = IntStream.range(0, Math.max(atFirst, remains.partitions(stage.topic())))
+                .mapToObj(stage::partition)
+                .toList();
         // An operator who keeps the state says where the new records begin.
         List<Salvage.Doubt> doubts = bridged.stream()
                 .filter(each -> basis instanceof PointBasis && (damage.hasGoneBack(each) || damage.followsUnknown()))
                 .map(each -> new Salvage.Doubt(rollback, each.index(), damage.survivedTo(each, points, remains)))
                 .toList();
-        return Optional.of(new Salvage(rollback, copies, bridged.stream().map(remains::end).toList(), doubts));
+        return Optional.of(
+                new Salvage(rollback, copies, bridged.stream().map(remains::end).toList(), doubts));
     }
 }

@@ -1,0 +1,10 @@
+# upkeep-1: kept state lost totals
+
+- **Found by** the outside test of the operator's tools.
+- **How it showed.** After `accept-loss --keep-state`, a later stage that gets totals added up 45,748 of 50,000, with a clean `status`.
+- **Cause.** An exchange spared a record only if its header listed a kept bin. A sender lists each bin only in its first total, so the other keys' totals were passed over, and nobody sent them again.
+- **Fix.** A total is judged by the block and the time in its cause. Rollbacks from before format 6 keep their rule, so that they replay as they did.
+- **Cost.** None in steady state.
+- **Test.** `KeptTest`.
+
+A total that kept bins share with others is spared whole. If such another bin's replay gives its result another key, that result counts under both. We know this only from reading.
