@@ -11,6 +11,7 @@ import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -75,8 +76,13 @@ public final class SavepointWriter {
         if (!store.list(FOLDER).contains(claim)) {
             throw new SavepointException(store + " is not the place that was claimed, or has been emptied since");
         }
-        new Savepoint(store, manifest).requireShares();
+        Savepoint whole = new Savepoint(store, manifest);
+        whole.requireShares();
         Set<String> shares = manifest.job().shares().stream().map(Share::name).collect(Collectors.toSet());
+        long order = shares.stream()
+                .mapToLong(name -> orderOf(name).orElse(Long.MAX_VALUE))
+                .max()
+                .orElse(0);
         for (String folder : manifest.job().shares().stream()
                 .map(Savepoint::folderOf)
                 .distinct()
@@ -84,11 +90,20 @@ public final class SavepointWriter {
             store.deleteAll(
                     folder,
                     store.list(folder).stream()
+                            .filter(file -> orderOf(file).orElse(0) <= order)
                             .filter(file -> file.endsWith(".tmp") || !shares.contains(ShareIndex.shareOf(file)))
                             .toList());
         }
         byte[] bytes = manifest.encode();
+        whole.requireShares(); // A later savepoint in this place deletes them before it becomes whole.
         store.put(FOLDER, NAME, out -> out.write(bytes));
+    }
+
+    /// A worker's files begin with the id of their order. A deposed leader must leave those of later ones.
+    private static OptionalLong orderOf(String name) {
+        return name.matches("\\d{1,18}-.*")
+                ? OptionalLong.of(Long.parseLong(name.substring(0, name.indexOf('-'))))
+                : OptionalLong.empty();
     }
 
     /// Deletes this owner's savepoint, whole or not. The manifest goes first.
