@@ -56,7 +56,8 @@ final class AcceptLossCommand extends ClusterAction {
             description =
                     "With --keep-state, goes on although the records between stages in these partitions cannot be made"
                             + " again. Their bins may then miss surviving input, or count it twice. The command names the partitions if"
-                            + " it needs this. A topic's name stands for all of its partitions.")
+                            + " it needs this. A topic's name stands for all of its partitions."
+                            + " With or without --keep-state, it also takes compacted sinks that may have lost their keys' former values.")
     @Nullable
     String giveUp;
 
@@ -70,10 +71,7 @@ final class AcceptLossCommand extends ClusterAction {
             listCounts(operator);
             return;
         }
-        if (giveUp != null && !keepState) {
-            throw new UserError(
-                    "--give-up goes only with --keep-state. Going back makes all records between stages again.");
-        }
+
         List<Loss> losses = yes
                 ? operator.acceptLosses(
                         keepState,

@@ -3,6 +3,7 @@ package dev.tidewater.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.BridgeTime;
 import dev.tidewater.api.Codecs;
@@ -11,6 +12,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Params;
 import dev.tidewater.api.Received;
 import dev.tidewater.api.Sink;
+import dev.tidewater.core.coordinator.losses.FormerValues.Need;
 import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
@@ -252,5 +254,29 @@ class WholeRecordsTest {
                 .forEach(record -> table.put(text(record.key()), text(record.value())));
         table.values().removeIf(List.of("gone", "null")::contains);
         return table;
+    }
+
+    @Test
+    void formerValuesAreNeededUntilTheyAreBackAndAreGivenUpOnlyByName() {
+        try (Scene scene = running("compacted", 1)) {
+            scene.send("key", "first");
+            scene.pass(15);
+            assertThat(scene.leader().needOfFormerValues()).isEqualTo(Need.NO);
+            long end = scene.source.end();
+            long beforeMs = scene.world.scheduler().wallMs() - 16_000;
+            scene.send("key", "lost");
+            scene.pass(5);
+            scene.world.brokers().goBack(scene.source, end);
+            scene.pass(10);
+            assertThat(scene.leader().needOfFormerValues()).isEqualTo(Need.YES);
+
+            scene.leader().onCompactedTo(Map.of("out", beforeMs + 20_000));
+            assertThatThrownBy(scene::acceptLosses).hasMessageEndingWith("--give-up out");
+            scene.leader().onCompactedTo(Map.of("out", beforeMs));
+            scene.await(scene.leader().acceptLosses(Recovery.GO_BACK)::isDone);
+            assertThat(scene.leader().needOfFormerValues()).isEqualTo(Need.YES);
+            scene.await(() -> scene.leader().needOfFormerValues() == Need.NO);
+            assertThat(rows(scene, false)).containsExactly("key=first", "key=lost", "key=first");
+        }
     }
 }

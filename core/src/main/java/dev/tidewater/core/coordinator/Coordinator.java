@@ -11,6 +11,7 @@ import dev.tidewater.core.coordinator.frontier.ExchangeBoard;
 import dev.tidewater.core.coordinator.lanes.FenceRepeater;
 import dev.tidewater.core.coordinator.lanes.GapConsent;
 import dev.tidewater.core.coordinator.lanes.ParkedBins;
+import dev.tidewater.core.coordinator.losses.FormerValues;
 import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.coordinator.planning.PlanViews;
@@ -160,6 +161,15 @@ public final class Coordinator implements AutoCloseable {
     /// Has the status show what is wrong with the topics' settings, in place of what was wrong before.
     public void setTopicProblems(List<String> problems) {
         leading().setTopicProblems(problems);
+    }
+
+    public FormerValues.Need needOfFormerValues() {
+        return leading().losses().needOfFormerValues();
+    }
+
+    /// Hears, for each compacted sink, the time after which Kafka has compacted none of its records.
+    public void onCompactedTo(Map<String, Long> timesMs) {
+        leading().losses().onCompactedTo(timesMs);
     }
 
     public StatusView status() {

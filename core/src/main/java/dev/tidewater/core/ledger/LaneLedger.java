@@ -732,6 +732,11 @@ public final class LaneLedger {
         return all().stream().anyMatch(this::lacksFinalCount);
     }
 
+    /// Going back forgets a bin's marks, and only an owner makes one.
+    public boolean hasBeenOwnedSince(Rollback rollback, int bin) {
+        return counts().place(bin) != null || status(bin).current().timeMs() > rollback.doubtedThroughMs();
+    }
+
     private void forgetLooseCounts() {
         if (looseCounts != null) {
             looseCounts.load(List.of());

@@ -200,14 +200,14 @@ final class Endpoints {
 
     private Object acceptLosses(Request request) {
         boolean keepsState = flag(request, "keepState");
-        for (String name : List.of("inputFrom", "giveUp")) {
-            if (!keepsState && request.query().containsKey(name)) {
-                throw new RefusedException(RefusedException.Kind.INVALID, name + " goes only with keepState=true");
-            }
+        if (!keepsState && request.query().containsKey("inputFrom")) {
+            throw new RefusedException(RefusedException.Kind.INVALID, "inputFrom goes only with keepState=true");
         }
         Recovery.KeepState word =
                 request.find("inputFrom", Recovery.KeepState::parse).orElse(new Recovery.KeepState(Map.of()));
-        Recovery recovery = keepsState ? request.find("giveUp", word::givingUp).orElse(word) : Recovery.GO_BACK;
+        Recovery recovery = keepsState
+                ? request.find("giveUp", word::givingUp).orElse(word)
+                : request.<Recovery>find("giveUp", Recovery.GoBack::givingUp).orElse(Recovery.GO_BACK);
         long after = request.find("after", Values::count).orElse(Long.MAX_VALUE);
         new ExtensionGuard(cluster).beforeAcceptance();
         return loop.command(leader -> leader.acceptLosses(recovery, after));

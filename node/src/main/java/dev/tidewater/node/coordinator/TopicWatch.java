@@ -11,11 +11,14 @@ import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.job.BridgeLimits;
+import dev.tidewater.node.job.CompactionHold;
 import dev.tidewater.node.job.SinkRetention;
 import dev.tidewater.node.job.StoredAmendments;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
@@ -34,6 +37,7 @@ final class TopicWatch implements Runnable {
     private final CoordinatorLoop loop;
     private final Topics topics;
     private final StoredAmendments stored;
+    private final Map<String, Long> compactedToMs = new HashMap<>();
     private boolean hasRaisedBridgeLimits;
 
     TopicWatch(Cluster cluster, CoordinatorLoop loop, Topics topics, StoredAmendments stored) {
@@ -65,7 +69,9 @@ final class TopicWatch implements Runnable {
                             cluster.layout().topics().stream().flatMap(topic -> check(topic, format)))
                     .distinct()
                     .toList();
+            Map<String, Long> timesMs = Map.copyOf(compactedToMs);
             var _ = loop.view(leader -> {
+                leader.onCompactedTo(timesMs);
                 leader.setTopicProblems(problems);
                 return problems;
             });
@@ -115,19 +121,24 @@ final class TopicWatch implements Runnable {
 
     private Stream<String> delayCompaction(String sink, Duration lag) {
         Duration least = cluster.config().get(Setting.INPUT_RETENTION);
+        boolean isNeeded = switch (loop.view(Coordinator::needOfFormerValues)) {
+            case YES -> true;
+            case NO -> false;
+            case UNKNOWN -> CompactionHold.isOn(lag);
+        };
+        long nowMs = loop.view(Coordinator::round).at().wallMs();
+        compactedToMs.put(sink, nowMs - (CompactionHold.isOn(lag) ? least : lag).toMillis());
         try {
-            if (lag.compareTo(least) < 0) {
-                new TopicTrimmer(topics).delayCompaction(sink, least);
-                LOG.info(
-                        "Topic {} had a min.compaction.lag.ms of {}, which is raised to input-retention",
-                        sink,
-                        lag.toMillis());
-            }
+            CompactionHold hold = new CompactionHold(stored.store(), least, new TopicTrimmer(topics)::delayCompaction);
+            compactedToMs.put(sink, hold.heed(sink, lag, isNeeded, nowMs));
             return Stream.empty();
-        } catch (KafkaException e) {
+        } catch (IOException | KafkaException e) {
             return Stream.of(
-                    "Kafka may compact output that a takeover needs; set the min.compaction.lag.ms of %s to %d (%s)"
-                            .formatted(sink, least.toMillis(), e.getMessage()));
+                    isNeeded
+                            ? "Kafka may compact values that %s needs after a loss; raise its min.compaction.lag.ms until that is accepted (%s)"
+                                    .formatted(sink, e.getMessage())
+                            : "Kafka may compact output that a takeover needs; set the min.compaction.lag.ms of %s to %d (%s)"
+                                    .formatted(sink, least.toMillis(), e.getMessage()));
         }
     }
 

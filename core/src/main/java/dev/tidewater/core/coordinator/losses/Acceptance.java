@@ -18,6 +18,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
@@ -281,7 +282,21 @@ final class Acceptance {
             }
             return wayBack(losses, damage, remains).orElseThrow(() -> e);
         }
-        return own.isWhole() ? new Here(own) : wayBack(losses, damage, remains).orElse(new Here(own));
+        Way way =
+                own.isWhole() ? new Here(own) : wayBack(losses, damage, remains).orElse(new Here(own));
+        if (way instanceof Here) {
+            FormerValues.demand(own.outcome().abandoned(), lookout.compactedToMs(), givenUpSinks(), remains);
+        }
+        return way;
+    }
+
+    /// After a leap, a record's stamp says nothing of its age.
+    private Set<String> givenUpSinks() {
+        return switch (recovery) {
+            case Recovery.GoBack word -> word.givenUp();
+            case Recovery.KeepState word -> word.givenUp();
+            case Recovery.SetBack _ -> lookout.compactedToMs().keySet();
+        };
     }
 
     /// A divergence names bins and offsets that only this layout has.

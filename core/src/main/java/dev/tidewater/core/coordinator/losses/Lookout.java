@@ -69,6 +69,7 @@ final class Lookout {
     /// The sources that have grown while some node could not read that in the logbook.
     private List<Sighting> unrecorded = List.of();
 
+    private Map<String, Long> compactedToMs = Map.of();
     private int turn;
     private int judgedHoles;
     /// The most acceptances that any evidence has counted. A restore may have taken some of them from the logbook.
@@ -108,6 +109,15 @@ final class Lookout {
 
     Lineage lineage() {
         return lineage;
+    }
+
+    /// See [FormerValues#demand].
+    Map<String, Long> compactedToMs() {
+        return compactedToMs;
+    }
+
+    void onCompactedTo(Map<String, Long> timesMs) {
+        compactedToMs = timesMs;
     }
 
     RestorePoints points() {

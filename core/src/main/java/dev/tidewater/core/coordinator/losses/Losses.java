@@ -26,6 +26,7 @@ import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.core.resize.Successor;
 import dev.tidewater.core.resize.Takeover;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +60,7 @@ public final class Losses {
     private final CompletableFuture<List<Logbook.Entry>> entries;
     private final long startMs;
     private final Every termLooks = new Every(1_000);
+    private Map<String, Long> compactedToMs = Map.of();
     private long exchangesTerm;
     private @Nullable AcceptanceCopies copies;
     private @Nullable Lookout lookout;
@@ -90,6 +92,7 @@ public final class Losses {
                             context.roster().expectRestartsSince(context.clock().wallMs() - each.wallMs()));
         }
         if (lookout != null) {
+            lookout.onCompactedTo(compactedToMs);
             for (WorkerMessage.Witnessed loss :
                     context.board().losses.take(lookout.logbook().acceptances())) {
                 lookout.onLoss(loss.lost(), loss.acceptances());
@@ -333,6 +336,15 @@ public final class Losses {
                     new Acceptance(context, ready(), requireNonNull(copies), recovery), new CompletableFuture<>());
         }
         return command.answer();
+    }
+
+    public FormerValues.Need needOfFormerValues() {
+        return lookout == null ? FormerValues.Need.UNKNOWN : FormerValues.need(context.layout(), lookout);
+    }
+
+    /// Hears, for each compacted sink, the time after which Kafka has compacted none of its records.
+    public void onCompactedTo(Map<String, Long> timesMs) {
+        compactedToMs = timesMs;
     }
 
     /// Has the store note that the job has stopped for good, and returns whether that is durable.

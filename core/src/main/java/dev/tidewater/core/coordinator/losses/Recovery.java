@@ -11,10 +11,21 @@ import java.util.stream.Stream;
 
 /// How an operator has the job go on after its losses.
 public sealed interface Recovery {
-    Recovery GO_BACK = new GoBack();
+    Recovery GO_BACK = new GoBack(Set.of());
+
+    private static Set<String> namesIn(String list) {
+        return Stream.of(list.split(",", -1)).map(String::strip).collect(Collectors.toUnmodifiableSet());
+    }
 
     /// From the newest restore point that is whole, so that state follows from the input that is left.
-    record GoBack() implements Recovery {}
+    ///
+    /// @param givenUp the compacted sinks that need not have their [FormerValues]
+    record GoBack(Set<String> givenUp) implements Recovery {
+        /// Takes a list with commas.
+        public static GoBack givingUp(String names) {
+            return new GoBack(namesIn(names));
+        }
+    }
 
     /// From before wrong stamps took some lanes into the future. That may be the job's start.
     ///
@@ -38,9 +49,7 @@ public sealed interface Recovery {
 
         /// The same, giving up the partitions or topics in a list with commas.
         public KeepState givingUp(String names) {
-            return new KeepState(
-                    inputFrom,
-                    Stream.of(names.split(",", -1)).map(String::strip).collect(Collectors.toUnmodifiableSet()));
+            return new KeepState(inputFrom, namesIn(names));
         }
 
         /// Reads entries such as `orders-0=5373,orders=end`.

@@ -87,18 +87,12 @@ final class Withdrawals implements AutoCloseable {
         if (rollback == null
                 || compactedSinks.stream()
                         .allMatch(sink -> rollback.doubted().get(sink).count() == 0)
-                || hasBeenOwnedSince(rollback, holding.number)) {
+                || ledger.hasBeenOwnedSince(rollback, holding.number)) {
             return true;
         }
         return waits.compute(
                         holding.number, (_, wait) -> wait != null && wait.isOn() ? wait : new Wait(holding, tenure))
                 .isOver;
-    }
-
-    /// Going back forgets a bin's marks, and only an owner makes one.
-    private boolean hasBeenOwnedSince(Rollback rollback, int bin) {
-        return ledger.counts().place(bin) != null
-                || ledger.status(bin).current().timeMs() > rollback.doubtedThroughMs();
     }
 
     boolean isIdle() {

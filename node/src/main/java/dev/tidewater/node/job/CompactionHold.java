@@ -1,0 +1,44 @@
+package dev.tidewater.node.job;
+
+import dev.tidewater.state.store.CheckpointStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Keeps a compacted sink's lag long enough. While a loss is open it is endless, since abandoned output would otherwise
+/// have Kafka remove the values that its keys are to get again.
+///
+/// @param least the shortest lag that a sink may have
+public record CompactionHold(CheckpointStore store, Duration least, BiConsumer<String, Duration> setLag) {
+    private static final Logger LOG = LoggerFactory.getLogger(CompactionHold.class);
+    private static final Duration ENDLESS = Duration.ofDays(36_500);
+    private static final String FOLDER = "amendments";
+
+    private record Held(long sinceMs, long formerLagMs) {}
+
+    /// Returns the time after which Kafka has compacted none of the sink's records. It blocks.
+    ///
+    /// @param lag the one that the sink has
+    public long heed(String sink, Duration lag, boolean isNeeded, long nowMs) throws IOException {
+        String file = "compaction-" + sink + ".1";
+        boolean isHeld = isOn(lag);
+        Held held = isHeld
+                ? PackedJson.find(store, FOLDER, file, Held.class).orElse(new Held(nowMs, least.toMillis()))
+                : new Held(nowMs, lag.toMillis());
+        if (isNeeded && !isHeld) {
+            PackedJson.put(store, FOLDER, file, held);
+        }
+        Duration wanted = isNeeded ? ENDLESS : Duration.ofMillis(Math.max(held.formerLagMs(), least.toMillis()));
+        if (!wanted.equals(lag)) {
+            setLag.accept(sink, wanted);
+            LOG.info("The min.compaction.lag.ms of {} was {}, and is now {}", sink, lag.toMillis(), wanted.toMillis());
+        }
+        return held.sinceMs() - held.formerLagMs();
+    }
+
+    public static boolean isOn(Duration lag) {
+        return lag.equals(ENDLESS);
+    }
+}
