@@ -59,6 +59,7 @@ public final class StuckJob implements Job, KeyedFunction<String, String, String
             case "native" -> Pipe.open().source().read(ByteBuffer.allocate(1));
             case "slow" -> Thread.sleep(45_000);
             case "fills-pool" -> POOL.submit(StuckJob::spin).get();
+            case "forgets" -> POOL.execute(StuckJob::spin);
             case "uses-pool" -> POOL.submit(() -> {}).get();
             case "heap" -> {
                 for (var held = new ArrayList<long[]>(); ; ) held.add(new long[1_000]);
