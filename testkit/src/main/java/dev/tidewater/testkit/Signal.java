@@ -13,6 +13,9 @@ public sealed interface Signal {
     ///
     /// @param rejectsLate whether it is then rejected, or counts at once
     record Bridged(long ownMs, boolean rejectsLate) implements Signal {
+        /// It waits for its lane's next millisecond.
+        public static final Bridged AFTER_ARRIVAL = new Bridged(Long.MAX_VALUE, false);
+
         public static final Bridged ON_ARRIVAL = new Bridged(Long.MIN_VALUE, false);
     }
 

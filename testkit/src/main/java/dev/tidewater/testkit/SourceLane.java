@@ -167,10 +167,11 @@ public final class SourceLane {
         }
         Input.Origin origin = requireNonNull(copy.origin());
         boolean isKeyed = copy.key() != null && copy.key().length > 0;
-        if (isKeyed && signal.ownMs() > timeMs) {
+        long ownMs = signal.equals(Signal.Bridged.AFTER_ARRIVAL) ? timeMs + 1 : signal.ownMs();
+        if (isKeyed && ownMs > timeMs) {
             keepBridged(
                     origin.lane().index(),
-                    Input.event(origin.offset(), signal.ownMs(), copy.key(), copy.value())
+                    Input.event(origin.offset(), ownMs, copy.key(), copy.value())
                             .in(copy.envelope()));
         } else if (isKeyed && signal.rejectsLate()) {
             run.reject(timeMs, copy.key(), copy.value(), "the record is late, or has no usable timestamp");

@@ -237,10 +237,10 @@ public final class BinRunner {
         return origin != null && origin.timeMs() != 0;
     }
 
-    /// Whether a record may be a bridge's copy that is to wait for its own timestamp.
+    /// Whether a record may be a bridge's copy that is to wait for its time.
     public boolean mayKeep(LogRecord record) {
         Slice header = hasSourceTime ? record.header(ORIGIN_HEADER) : null;
-        return header != null && Origin.claimsOwnTime(header);
+        return header != null && Origin.claimsToWait(header);
     }
 
     /// Null unless the record is a bridge's copy in a form from before the fifth format.
@@ -435,7 +435,7 @@ public final class BinRunner {
         if (origin != null && !bin.isFirstCopy(origin)) {
             return true;
         }
-        if (origin != null && origin.hasOwnTime() && keepOrReject(bin, record, origin, timeMs)) {
+        if (origin != null && origin.timing() != null && keepOrReject(bin, record, origin, timeMs)) {
             bin.noteCopy(origin);
             return true;
         }
@@ -458,10 +458,10 @@ public final class BinRunner {
 
     /// Returns false if the copy is late, and is to count at the lane's time.
     private boolean keepOrReject(Bin bin, LogRecord copy, Origin origin, long timeMs) {
-        if (origin.timeMs() > timeMs) {
+        if (origin.dueMs(timeMs) > timeMs) {
             keptCause.truncate(0);
             Entries.writeOriginalsCause(keptCause, stage, origin);
-            keep(bin, origin.timeMs(), entry.set(keptCause), copy.key(), copy.value(), copy.copiedEnvelope());
+            keep(bin, origin.dueMs(timeMs), entry.set(keptCause), copy.key(), copy.value(), copy.copiedEnvelope());
             hasKeptLast = true;
             return true;
         }

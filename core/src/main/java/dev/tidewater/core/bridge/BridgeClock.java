@@ -5,6 +5,7 @@ import dev.tidewater.api.BridgeTime.OwnTimestamps;
 import dev.tidewater.api.graph.Bridging;
 import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.wire.Origin.Timing;
 import dev.tidewater.core.wire.SourceTime;
@@ -35,23 +36,23 @@ final class BridgeClock {
         this.late = start.lateRecords();
     }
 
-    /// @param mayDeclare whether every node reads a copy that has a [Timing]
-    void beginTurn(Bridging bridging, boolean mayDeclare, long newPresentMs) {
+    /// @param format the one of the [Formats] that every node reads
+    void beginTurn(Bridging bridging, int format, long newPresentMs) {
         BridgeTime declared = bridging.time();
         isDeclared = bridging.declaredTime() != null;
         isTable = bridging.isTable();
         presentMs = newPresentMs;
         delayMs = bridging.delayMs();
         latenessMs = declared instanceof OwnTimestamps own ? own.lateness().toMillis() - delayMs : 0;
-        timing = mayDeclare ? timingOf(declared) : null;
+        timing = format >= Formats.FIFTH ? timingOf(declared, format) : null;
         if (timeMs > presentMs + SourceTime.SKEW_MS) {
             timeMs = 0; // A clock is or was wrong, and the lanes have not followed it.
         }
     }
 
-    private static Timing timingOf(BridgeTime declared) {
+    private static Timing timingOf(BridgeTime declared, int format) {
         return switch (declared) {
-            case BridgeTime.Arrival _ -> Timing.ARRIVAL;
+            case BridgeTime.Arrival _ -> format >= Formats.SIXTH ? Timing.AFTER_ARRIVAL : Timing.ARRIVAL;
             case OwnTimestamps own ->
                 own.late() == BridgeTime.Late.REJECT ? Timing.OWN_OR_REJECTED : Timing.OWN_OR_ARRIVAL;
         };
@@ -65,7 +66,11 @@ final class BridgeClock {
 
     /// Whether copies wait in their bins, and only frontier records move the lanes' time.
     boolean sorts() {
-        return timing != null && timing != Timing.ARRIVAL;
+        return timing != null && !goesByArrival();
+    }
+
+    boolean goesByArrival() {
+        return timing == Timing.ARRIVAL || timing == Timing.AFTER_ARRIVAL;
     }
 
     void onOwnClock(long wallMs) {
@@ -92,7 +97,7 @@ final class BridgeClock {
         return switch (timing) {
             case OWN_OR_ARRIVAL, OWN_OR_REJECTED ->
                 stampMs > SourceOrder.FIRST_MS && stampMs <= presentMs + MOST_AHEAD_MS ? stampMs : 0;
-            case ARRIVAL -> Math.max(passedMs(), presentMs);
+            case ARRIVAL, AFTER_ARRIVAL -> Math.max(passedMs(), presentMs);
             case null -> stampMs > presentMs + SourceTime.SKEW_MS ? passedMs() : Math.max(passedMs(), stampMs);
         };
     }

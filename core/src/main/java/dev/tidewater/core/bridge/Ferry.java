@@ -29,6 +29,7 @@ import dev.tidewater.core.wire.Signer;
 import dev.tidewater.core.wire.SourceTime;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -50,9 +51,9 @@ public final class Ferry implements AutoCloseable {
     private static final long PROBE_MS = 100;
     private static final long ANNOUNCE_MS = 50;
 
-    /// Ends a turn at a record whose [SizeLimit] is not known yet. The next turn begins with that record.
-    private static final class UnknownLimit extends RuntimeException {
-        UnknownLimit() {
+    /// Ends a turn at a record whose [SizeLimit] or time is not known yet. A later turn begins with it.
+    private static final class NotYet extends RuntimeException {
+        NotYet() {
             super(null, null, false, false);
         }
     }
@@ -92,6 +93,15 @@ public final class Ferry implements AutoCloseable {
     private int partitions;
     private boolean isScanning;
     private boolean isLoading;
+
+    /// Whether the lanes have had a time that comes from the topic, and whether a record waits for that.
+    private boolean hasTime;
+
+    private boolean awaitsTime;
+
+    /// The home lanes in which copies wait for the next millisecond.
+    private final BitSet unreleased = new BitSet();
+
     private long heldMs = Long.MAX_VALUE;
     private boolean hasFenced;
     private boolean hasBegun;
@@ -128,6 +138,7 @@ public final class Ferry implements AutoCloseable {
         this.sliceItems = sliceItems;
         this.clock = new BridgeClock(start);
         clock.advanceTo(spec.startMs(share.stage().topic()));
+        this.hasTime = start.timeMs() > spec.startMs(share.stage().topic());
         this.migration = spec.migrationOrNone();
         this.homes = new Appender[share.home().lanes()];
         Arrays.setAll(homes, home -> log.appender(share.home().partition(home)));
@@ -168,7 +179,7 @@ public final class Ferry implements AutoCloseable {
                         && spec.othersTopics().contains(share.stage().topic())
                 ? ForeignCopies.LEAVE_OUT
                 : declared.foreignCopies();
-        clock.beginTurn(declared, format >= Formats.FIFTH, presentMs);
+        clock.beginTurn(declared, format, presentMs);
         if (!hasFenced && FerryFence.isDue(spec, format)) {
             hasFenced = true;
             IntStream.range(0, homes.length).filter(share::feeds).forEach(home -> appendFrontier(home, 0));
@@ -187,11 +198,12 @@ public final class Ferry implements AutoCloseable {
             if (stale != null) {
                 stale.onCopied(merge.positions());
             }
-            if (clock.timing() != Timing.ARRIVAL) {
+            if (!clock.goesByArrival()) {
                 merge.probe(clock.earliestPresentMs());
                 log.recountPartitions();
             }
         }
+        release(presentMs);
         gaps.beginTurn(presentMs, merge);
         if (gaps.isWaiting()) {
             merge.survey();
@@ -202,7 +214,7 @@ public final class Ferry implements AutoCloseable {
         Merge.Turn turn;
         try {
             turn = isLoading ? load(nowMs, presentMs) : take(presentMs);
-        } catch (UnknownLimit _) {
+        } catch (NotYet _) {
             turn = new Merge.Turn(0, 0, 0);
         }
         isScanning = turn.scanned() > 0 || isSalvaging;
@@ -212,6 +224,7 @@ public final class Ferry implements AutoCloseable {
                     Math.min(Math.min(turn.boundMs(), arrears.boundMs()), Math.min(heldMs, unknownPartitionsBoundMs()))
                             - 1);
             announce(nowMs);
+            hasTime |= turn.boundMs() > 0;
         }
         return turn.taken();
     }
@@ -242,9 +255,12 @@ public final class Ferry implements AutoCloseable {
         return spec.format() == Formats.FIRST && merge.isBefore(migration)
                 ? takeOldBacklog(presentMs)
                 : switch (clock.timing()) {
-                    case ARRIVAL -> merge.takeOnArrival(sliceItems, presentMs, this::copy);
+                    case ARRIVAL, AFTER_ARRIVAL -> merge.takeOnArrival(sliceItems, presentMs, this::copy);
                     case OWN_OR_ARRIVAL, OWN_OR_REJECTED ->
-                        merge.takeToSort(sliceItems, clock.latenessMs(), clock.passedMs(), presentMs, this::copy);
+                        awaitsTime && !hasTime
+                                ? merge.scanAll(sliceItems, clock.latenessMs(), clock.passedMs(), presentMs)
+                                : merge.takeToSort(
+                                        sliceItems, clock.latenessMs(), clock.passedMs(), presentMs, this::copy);
                     case null -> takeUnsorted(presentMs);
                 };
     }
@@ -270,7 +286,7 @@ public final class Ferry implements AutoCloseable {
 
     /// A partition that has been added since they were last counted has no earlier record that is in time.
     private long unknownPartitionsBoundMs() {
-        return clock.timing() == Timing.ARRIVAL
+        return clock.goesByArrival()
                 ? Long.MAX_VALUE
                 : PartitionCount.of(log, share.stage().topic(), clock.earliestPresentMs())
                                 .atMs()
@@ -324,14 +340,19 @@ public final class Ferry implements AutoCloseable {
         value.set(
                 record.value().array(), record.value().offset(), record.value().length());
         int mostBytes = Copies.isTooLarge(record, Topic.MAX_FORWARD_BYTES)
-                ? limit.mostBytes(bridged, record.offset()).orElseThrow(UnknownLimit::new)
+                ? limit.mostBytes(bridged, record.offset()).orElseThrow(NotYet::new)
                 : Topic.MAX_FORWARD_BYTES;
         int home = Copies.shape(key, value, share.home(), mostBytes);
         long timeMs = clock.date(partition, record, tableStamps.get(partition));
+        if (timeMs == 0 && !hasTime && clock.timing() == Timing.OWN_OR_ARRIVAL) {
+            awaitsTime = true; // It would count in 1970.
+            throw new NotYet();
+        }
         boolean mayBeLate = !Copies.isExcused(spec, bridged, record.offset(), timeMs);
         if (share.feeds(home)) {
             if (!clock.sorts()) {
                 toldMs[home] = timeMs;
+                unreleased.set(home, clock.timing() == Timing.AFTER_ARRIVAL);
             } else if (key.length() > 0 && mayBeLate && !isLoading) {
                 clock.countIfLate(timeMs);
             }
@@ -381,6 +402,18 @@ public final class Ferry implements AutoCloseable {
                 throw new LogGapException(Leftovers.advice(kind, partition, record.offset()));
             }
         };
+    }
+
+    /// Lets the copies of an earlier millisecond count.
+    private void release(long presentMs) {
+        if (!unreleased.isEmpty() && presentMs > clock.timeMs()) {
+            clock.advanceTo(clock.timeMs() + 1);
+            for (int home = unreleased.nextSetBit(0); home >= 0; home = unreleased.nextSetBit(home + 1)) {
+                toldMs[home] = clock.timeMs();
+                appendFrontier(home, clock.timeMs());
+            }
+            unreleased.clear();
+        }
     }
 
     private void announce(long nowMs) {
@@ -441,6 +474,9 @@ public final class Ferry implements AutoCloseable {
     public long idleMs(long nowMs) {
         if (isScanning) {
             return 0;
+        }
+        if (!unreleased.isEmpty()) {
+            return 1;
         }
         long untilAnnouncementMs = announcedMs + ANNOUNCE_MS - nowMs;
         return Math.min(probedMs + PROBE_MS - nowMs, untilAnnouncementMs > 0 ? untilAnnouncementMs : Long.MAX_VALUE);

@@ -65,6 +65,11 @@ final class Merge implements AutoCloseable {
         return new Turn(taken, scanned, least(inflow -> inflow.boundMs(latenessMs)));
     }
 
+    /// Only finds out how far time may go, by scanning all that is left.
+    Turn scanAll(int limit, long latenessMs, long passedMs, long presentMs) {
+        return new Turn(0, scan(true, limit, passedMs, presentMs), least(inflow -> inflow.boundMs(latenessMs)));
+    }
+
     private int scan(boolean scansAll, int limit, long passedMs, long presentMs) {
         int scanned = 0;
         int scans = 0;

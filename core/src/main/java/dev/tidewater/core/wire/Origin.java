@@ -35,7 +35,9 @@ public record Origin(
         /// time already, it counts at once.
         OWN_OR_ARRIVAL,
         /// Likewise, but it is then rejected.
-        OWN_OR_REJECTED;
+        OWN_OR_REJECTED,
+        /// As [#ARRIVAL], but it waits for the lane's next millisecond, and so goes by its original's place.
+        AFTER_ARRIVAL;
 
         private static final List<Timing> ALL = List.of(values());
     }
@@ -53,12 +55,20 @@ public record Origin(
         return timing == Timing.OWN_OR_ARRIVAL || timing == Timing.OWN_OR_REJECTED;
     }
 
+    /// The time that its copy waits for in a lane that has reached `laneMs`, or 0.
+    public long dueMs(long laneMs) {
+        if (timing == Timing.AFTER_ARRIVAL) {
+            return laneMs + 1;
+        }
+        return hasOwnTime() ? timeMs : 0;
+    }
+
     public boolean isRejectedIfLate() {
         return timing == Timing.OWN_OR_REJECTED;
     }
 
-    /// Whether a header says that its copy [#hasOwnTime], whoever has signed it.
-    public static boolean claimsOwnTime(Slice header) {
+    /// Whether a header says that its copy may wait, whoever has signed it.
+    public static boolean claimsToWait(Slice header) {
         return claimsTiming(header) && header.array()[header.offset() + 1] != Timing.ALL.indexOf(Timing.ARRIVAL);
     }
 

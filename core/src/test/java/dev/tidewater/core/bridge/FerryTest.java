@@ -102,6 +102,16 @@ class FerryTest {
         assertThat(laneMs()).isGreaterThan(time.wallMs - 200);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {5, 20_000})
+    void aMisdatedRecordOfHistoryWaitsUntilTimeHasBegun(int records) {
+        declare(0);
+        write(0, "misdated", IN_2099_MS);
+        IntStream.range(0, records).forEach(i -> write(i % 2, "r", OLD_MS + i));
+        run(5_000);
+        assertThat(copies()).hasSize(records + 1).startsWith(new Copy("misdated", OLD_MS - 1));
+    }
+
     @Test
     void fewRecordsOfAnOrderlyHistoryWaitAtOnce() {
         IntStream.range(0, 30_000).forEach(i -> write(i % 3, "r", OLD_MS + 1_000L * i));

@@ -97,7 +97,7 @@ class BridgeLaneTest {
 
         log.appender(new Partition("in", 0)).append(TEXT, TEXT);
         run();
-        assertThat(origins().getLast().timing()).isEqualTo(Origin.Timing.ARRIVAL);
+        assertThat(origins().getLast().timing()).isEqualTo(Origin.Timing.AFTER_ARRIVAL);
     }
 
     @Test
@@ -109,7 +109,7 @@ class BridgeLaneTest {
         log.appender(new Partition("in", 0)).append(TEXT, TEXT);
         run();
 
-        assertThat(origins().getLast().timing()).isEqualTo(Origin.Timing.ARRIVAL);
+        assertThat(origins().getLast().timing()).isEqualTo(Origin.Timing.AFTER_ARRIVAL);
     }
 
     @Test

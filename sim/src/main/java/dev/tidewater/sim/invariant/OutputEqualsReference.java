@@ -267,6 +267,9 @@ public final class OutputEqualsReference implements Invariant {
     }
 
     private static Signal bridgedSignalOf(@Nullable Origin origin) {
+        if (origin != null && origin.timing() == Origin.Timing.AFTER_ARRIVAL) {
+            return Signal.Bridged.AFTER_ARRIVAL;
+        }
         return origin == null || origin.timing() == null
                 ? Signal.NONE
                 : new Signal.Bridged(origin.hasOwnTime() ? origin.timeMs() : 0, origin.isRejectedIfLate());

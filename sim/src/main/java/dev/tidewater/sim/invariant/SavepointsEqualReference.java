@@ -17,6 +17,7 @@ import dev.tidewater.core.savepoint.SavedStage;
 import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;
+import dev.tidewater.core.wire.SourceTime;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.workload.Editions;
 import dev.tidewater.state.savepoint.Savepoint;
@@ -177,8 +178,11 @@ public final class SavepointsEqualReference implements Invariant {
             }
         });
         Set<List<Long>> seen = new HashSet<>();
+        long laneMs = 0;
         for (Stored record : records) {
             Origin origin = record.payload().origin(signer, lane);
+            laneMs = Math.max(
+                    laneMs, SourceTime.of(record.payload().control(signer, lane), origin, record.timestampMs()));
             if (origin == null || !seen.add(List.of((long) origin.lane().index(), origin.offset()))) {
                 continue;
             }
@@ -189,12 +193,12 @@ public final class SavepointsEqualReference implements Invariant {
                 throw broken("lane %s covers %s, which is wrong for %s".formatted(lane, coveredBefore, origin));
             }
             Slice key = Slice.of(record.payload().key());
-            if (isRead && key.length() > 0 && origin.hasOwnTime() && origin.timeMs() >= job.timeMs()) {
+            if (isRead && key.length() > 0 && origin.dueMs(laneMs) >= job.timeMs()) {
                 expected.add(textOf(
                         lane.stage(),
                         new Item.Waiting(
                                 key,
-                                origin.timeMs(),
+                                origin.dueMs(laneMs),
                                 origin.lane().index(),
                                 origin.offset(),
                                 Slice.of(record.payload().value()),

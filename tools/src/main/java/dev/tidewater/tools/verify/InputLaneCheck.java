@@ -287,7 +287,9 @@ final class InputLaneCheck {
         if (origin != null && origin.timing() != null) {
             return origin.hasOwnTime()
                     ? new Signal.Bridged(origin.timeMs(), origin.isRejectedIfLate())
-                    : Signal.Bridged.ON_ARRIVAL;
+                    : origin.timing() == Origin.Timing.AFTER_ARRIVAL
+                            ? Signal.Bridged.AFTER_ARRIVAL
+                            : Signal.Bridged.ON_ARRIVAL;
         }
         return mayHaveStrays ? Marks.signalOf(control, origin) : Signal.NONE;
     }

@@ -1,0 +1,9 @@
+# wire-1: with arrival time, a partition's records reached a later stage out of order
+
+- **Found by.** The second outside test of clients and connectors.
+- **Symptom.** After a `keyBy`, offsets of one partition went back 145 times in 2,000 records.
+- **Cause.** Copies of one millisecond went by their home lanes' numbers.
+- **Fix.** From format 6 on, such a copy waits for its lane's next millisecond (`Timing.AFTER_ARRIVAL`), and so goes by its original's partition and offset. Changing only the cause would not do, since a bin would then apply a key's records in another order than later stages see.
+- **Cost.** Each such record passes through its bin's agenda and waits about 1 ms. Each busy lane gets up to one more frontier record a millisecond.
+- **Still open.** Records of different keys can still change places if two ferries copy them, since each dates them when it reads them. That takes more than eight lanes and more than one partition, or a takeover of the bridge. One order would need a single log of arrival times that all ferries follow. Late records under `COUNT_ON_ARRIVAL` still go by their lanes too.
+- **Test.** `ArrivalOrderTest`, whose second test is expected to fail.
