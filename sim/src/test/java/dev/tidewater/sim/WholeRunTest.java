@@ -1,7 +1,7 @@
 package dev.tidewater.sim;
 
+import dev.tidewater.sim.whole.Event;
 import dev.tidewater.sim.whole.WholeRun;
-import dev.tidewater.sim.whole.WholeRun.Event;
 import dev.tidewater.testing.KnownBug;
 import java.util.List;
 import java.util.stream.Stream;
@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Tag("slow")
 class WholeRunTest {
     @ParameterizedTest
-    @CsvSource({"11, MOVES SKIP WRONG_CLOCK UPGRADE", "21, UPGRADE LOSS RESTORE", "25, RESTORE RESIZE LOSS"})
+    @CsvSource({"21, SKIP WRONG_CLOCK UPGRADE LOSS RESTORE", "25, GROWTH MOVES RESIZE LOSS"})
     void theOutputThatStandsIsRight(long seed, String events) {
         new WholeRun(
                         WholeRun.FIRST_SEED + seed,
@@ -26,6 +26,29 @@ class WholeRunTest {
     @Test
     @KnownBug(id = "leads-13", failsWith = "no restore point from before the loss is left")
     void aRestoredJobGoesBackToItsStart() {
-        new WholeRun(WholeRun.FIRST_SEED + 21, List.of(Event.RESTORE, Event.LOSS_SINCE_START), null).run();
+        runCalmly(Event.RESTORE, Event.LOSS_SINCE_START);
+    }
+
+    @Test
+    @KnownBug(id = "whole-1", failsWith = "stirred has")
+    void aTablesChangeKeepsItsTimeWhileABrokerIsSlightlyAhead() {
+        runCalmly(Event.SLIGHTLY_FAST_CLOCK);
+    }
+
+    @Test
+    @KnownBug(id = "whole-2", failsWith = "shipped has")
+    void aFinalSavepointThatIsWrittenAgainCoversNoNewBridgedRecord() {
+        runCalmly(Event.LOSS_OF_PARCELS_AFTER_STOP);
+    }
+
+    @Test
+    @KnownBug(id = "whole-3", failsWith = "a bridge had passed that time")
+    void aFinalSavepointCanBeWrittenAgainAfterCopiesWereLost() {
+        runCalmly(Event.LOSS_OF_COPIES_AFTER_STOP);
+    }
+
+    /// This seed has one lane and no faults.
+    private static void runCalmly(Event... events) {
+        new WholeRun(WholeRun.FIRST_SEED + 13, List.of(events), null).run();
     }
 }

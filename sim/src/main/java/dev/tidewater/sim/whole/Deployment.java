@@ -46,7 +46,7 @@ final class Deployment implements AutoCloseable {
     private final Dice dice;
     private final List<Fault> faults;
     private final Map<Cluster, Nemesis> nemeses = new LinkedHashMap<>();
-    private final Map<Resizer, Cluster> formers = new LinkedHashMap<>();
+    private final List<Resizer> resizers = new ArrayList<>();
     private final Set<Integer> deleted = new HashSet<>();
 
     /// What the last counts of the replaced jobs say.
@@ -122,8 +122,8 @@ final class Deployment implements AutoCloseable {
     /// The cluster of the layout that the job's record names.
     Cluster cluster() {
         Cluster job = root;
-        for (Map.Entry<Resizer, Cluster> resize : formers.entrySet()) {
-            job = resize.getValue().equals(job) ? resize.getKey().result().orElse(job) : job;
+        for (Resizer resizer : resizers) {
+            job = resizer.former().equals(job) ? resizer.result().orElse(job) : job;
         }
         return job;
     }
@@ -148,7 +148,9 @@ final class Deployment implements AutoCloseable {
     /// Has the present layout's nodes carry out the resize that its leader is asked for.
     void expectResize() {
         Cluster former = cluster();
-        formers.put(new Resizer(former, this::adopt), former);
+        if (resizers.stream().noneMatch(resizer -> resizer.former().equals(former) && !resizer.isSpent())) {
+            resizers.add(new Resizer(former, this::adopt));
+        }
     }
 
     /// Keeps the job's counts, as the manual asks, and stops its nodes.
@@ -199,6 +201,10 @@ final class Deployment implements AutoCloseable {
                         note("%s is refused: %s".formatted(name, e.getMessage()));
                     }
                 }));
+    }
+
+    String lastNote() {
+        return lastNote;
     }
 
     void note(String story) {

@@ -134,6 +134,11 @@ final class Producers {
         changesRates = true;
     }
 
+    void addParcelsPartition(Brokers brokers) {
+        create(brokers, WholeJob.PARCELS, partitions(WholeJob.PARCELS).size() + 1);
+        partitions(WholeJob.PARCELS).getLast().setProducersClock(LongUnaryOperator.identity());
+    }
+
     /// Gives the next order or parcel this value.
     void plant(long value) {
         planted.add(value);

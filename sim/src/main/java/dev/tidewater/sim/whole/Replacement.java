@@ -36,6 +36,9 @@ import java.util.stream.Stream;
 /// Stops the job at a final savepoint, and restores that with other sizes and code. The production [Handover] decides
 /// what the new job takes over, and a refusal fails the run.
 record Replacement(Deployment job, Dice dice) {
+    /// By then any input that hangs has been skipped.
+    private static final long CALM_NS = 50 * SECOND;
+
     /// Returns the savepoint's time.
     long replaceBy(WholeJob code) {
         try {
@@ -57,6 +60,13 @@ record Replacement(Deployment job, Dice dice) {
             if (lastRun()
                     .filter(run -> run.state() != SavepointRun.State.FAILED)
                     .isEmpty()) {
+                lastRun()
+                        .map(SavepointRun::reason)
+                        .filter(_ -> job.world().scheduler().nowNs() > calmNs + CALM_NS)
+                        .ifPresent(reason -> {
+                            throw new Violation(
+                                    Replacement.class, "without faults, a final savepoint has failed: " + reason);
+                        });
                 String url = "final-" + job.world().scheduler().nowNs();
                 job.command("savepoint", leader -> leader.savepoints().take(url, true, 0));
             }

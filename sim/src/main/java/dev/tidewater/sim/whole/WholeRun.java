@@ -5,12 +5,15 @@ import static dev.tidewater.sim.world.Scheduler.SECOND;
 
 import dev.tidewater.api.Partitioning;
 import dev.tidewater.core.coordinator.Coordinator;
+import dev.tidewater.core.coordinator.view.SavepointsView;
 import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.core.resize.Sizes;
+import dev.tidewater.core.savepoint.SavepointRun;
 import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.cluster.World;
@@ -32,7 +35,9 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,34 +47,6 @@ import org.jspecify.annotations.Nullable;
 public final class WholeRun {
     /// The seeds from this one on are of this kind.
     public static final long FIRST_SEED = 1_000_000_000;
-
-    public enum Event {
-        MOVES,
-        UPGRADE,
-        /// An input breaks the job's code, or hangs until the leader skips it.
-        SKIP,
-        /// One clock is wrong until the next event has ended.
-        WRONG_CLOCK,
-        RESIZE,
-        RESTORE,
-        /// Logs go back, perhaps to before earlier events, but not to before the job's first restore point.
-        LOSS,
-        /// Logs go back to where they ended when the job was created or restored. No seed draws this.
-        LOSS_SINCE_START
-    }
-
-    private static final List<Event> DRAWN = List.of(
-            Event.MOVES,
-            Event.UPGRADE,
-            Event.UPGRADE,
-            Event.SKIP,
-            Event.WRONG_CLOCK,
-            Event.RESIZE,
-            Event.RESIZE,
-            Event.RESTORE,
-            Event.LOSS,
-            Event.LOSS,
-            Event.LOSS);
 
     /// The reference goes by the true time, and no input can make a restored job's first checkpoint again.
     private static final Set<Fault> LEFT_OUT = Set.of(
@@ -126,7 +103,9 @@ public final class WholeRun {
 
     public static List<Event> eventsOf(long seed) {
         Dice dice = new Dice(~seed).split();
-        return Stream.generate(() -> dice.pick(DRAWN)).limit(dice.between(2, 6)).toList();
+        return Stream.generate(() -> dice.pick(Event.DRAWN))
+                .limit(dice.between(2, 6))
+                .toList();
     }
 
     /// Where there are losses, restore points have to reach back over the whole run.
@@ -136,7 +115,7 @@ public final class WholeRun {
                 : Setup.standard(dice.between(2, 3), 1)
                         .withCheckpointInterval(dice.scale(500, 20_000))
                         .withStandbys(dice.below(2));
-        return (events.contains(Event.LOSS)
+        return (events.stream().anyMatch(event -> event.name().startsWith("LOSS"))
                         ? setup.withInputRetention(Duration.ofHours(1).toMillis())
                         : setup)
                 .withRealState();
@@ -197,24 +176,73 @@ public final class WholeRun {
                 scheduler.after(dice.scale(10, 10_000) * MS, () -> producers.plant(value));
             }
             case WRONG_CLOCK -> setOneClockWrong();
-            case RESIZE -> resize();
-            case RESTORE -> {
-                begin(new Replacement(job, dice).replaceBy(new WholeJob(++lastEdition, partitioning)));
-                sinceStart = new Accident(job, dice);
-                accident = null;
+            case RESIZE -> resize(() -> false);
+            case RESTORE -> restore();
+            case GROWTH -> producers.addParcelsPartition(job.world().brokers());
+            case SLIGHTLY_FAST_CLOCK -> {
+                setBrokersClock(ownPartitions().toList(), 4_000);
+                job.pass(10 * SECOND);
             }
-            case LOSS -> lose();
+            case LOSS -> lose(() -> {});
+            case LOSS_IN_RESIZE ->
+                lose(() -> {
+                    boolean isAtTakeover = dice.chance(0.5);
+                    long untilNs = scheduler.nowNs() + dice.between(1, 25) * SECOND;
+                    resize(() -> isAtTakeover ? isTakeoverNear() : scheduler.nowNs() > untilNs);
+                    job.pass(dice.scale(10, 2_000) * MS);
+                });
+            case LOSS_IN_RESTORE -> {
+                lose(() -> beginFinalSavepoint(
+                        dice.between(500, 9_000) * MS,
+                        view -> view.runs().stream()
+                                .anyMatch(run -> !run.state().isOver()
+                                        && run.timeMs() != 0
+                                        && run.timeMs() < scheduler.wallMs())));
+                restore();
+            }
+            case LOSS_OF_PARCELS_AFTER_STOP -> loseAfterStop(WholeJob.PARCELS);
+            case LOSS_OF_COPIES_AFTER_STOP -> loseAfterStop("whole.bridge." + WholeJob.PARCELS);
             case LOSS_SINCE_START -> sinceStart.happen();
         }
     }
 
-    private void lose() {
+    private void restore() {
+        begin(new Replacement(job, dice).replaceBy(new WholeJob(++lastEdition, partitioning)));
+        sinceStart = new Accident(job, dice);
+        accident = null;
+    }
+
+    private void beginFinalSavepoint(long mostNs, Predicate<SavepointsView> isFarEnough) {
+        long untilNs = scheduler.nowNs() + mostNs;
+        job.command("savepoint", leader -> leader.savepoints().take("struck-" + untilNs, true, 0));
+        job.await(
+                "the savepoint is far enough",
+                () -> scheduler.nowNs() > untilNs
+                        || job.view(leader -> leader.savepoints().view())
+                                .filter(isFarEnough)
+                                .isPresent());
+    }
+
+    private void loseAfterStop(String topic) {
+        lose(
+                () -> beginFinalSavepoint(
+                        60 * SECOND,
+                        view -> view.runs().stream().anyMatch(run -> run.state() == SavepointRun.State.WHOLE)),
+                topic::equals);
+        restore();
+    }
+
+    private void lose(Runnable first) {
+        lose(first, _ -> true);
+    }
+
+    private void lose(Runnable first, Predicate<String> topics) {
         if (accident == null) {
             job.await("there is a restore point", job::hasRestorePoint);
             accident = new Accident(job, dice);
             job.suffer();
         }
-        accident.happen();
+        accident.happen(first, topics);
         if (dice.chance(0.8)) {
             accident = new Accident(job, dice);
         }
@@ -265,25 +293,34 @@ public final class WholeRun {
     /// It is a node's, or that of a broker which leads some of the partitions that only the job writes to.
     private void setOneClockWrong() {
         setClockRight.run();
-        long aheadMs =
-                dice.oneOf(1, 1, -1) * dice.scale(3_000, Duration.ofDays(10).toMillis());
+        long aheadMs = dice.oneOf(1, 1, -1)
+                * dice.scale(
+                        AgreedClock.TOLERANCE_MS + 1_000, Duration.ofDays(10).toMillis());
         if (dice.chance(0.6)) {
             Machine machine = dice.pick(job.cluster().nodes()).machine();
             job.note("the clock of %s is %d ms ahead".formatted(machine, aheadMs));
             machine.setSkewMs(aheadMs);
             setClockRight = () -> machine.setSkewMs(0);
         } else {
-            List<SimPartition> led = job.world().brokers().partitions().stream()
-                    .filter(partition -> !producers.writeTo(partition.name().topic()) && dice.chance(0.3))
-                    .toList();
-            job.note("the clock of %s is %d ms ahead".formatted(led, aheadMs));
-            led.forEach(partition -> partition.setClock(trueMs -> trueMs + aheadMs));
-            setClockRight = () -> led.forEach(partition -> partition.setClock(LongUnaryOperator.identity()));
+            List<SimPartition> led =
+                    ownPartitions().filter(_ -> dice.chance(0.3)).toList();
+            setBrokersClock(led, aheadMs);
         }
     }
 
+    private Stream<SimPartition> ownPartitions() {
+        return job.world().brokers().partitions().stream()
+                .filter(partition -> !producers.writeTo(partition.name().topic()));
+    }
+
+    private void setBrokersClock(List<SimPartition> led, long aheadMs) {
+        job.note("the clock of %s is %d ms ahead".formatted(led, aheadMs));
+        led.forEach(partition -> partition.setClock(trueMs -> trueMs + aheadMs));
+        setClockRight = () -> led.forEach(partition -> partition.setClock(LongUnaryOperator.identity()));
+    }
+
     /// Faults come in bursts, of which one is aimed at the takeover. One that is cancelled or fails is asked for again.
-    private void resize() {
+    private void resize(BooleanSupplier isFarEnough) {
         job.await("the last upgrade has begun", () -> scheduler.wallMs() > editions.lastKey());
         Cluster former = job.cluster();
         JobSpec spec = former.recorded().spec();
@@ -297,7 +334,7 @@ public final class WholeRun {
         long calmNs = scheduler.nowNs() + dice.between(0, 30) * SECOND;
         job.expectResize();
         job.await("the resize has taken over", () -> {
-            if (!job.cluster().equals(former)) {
+            if (!job.cluster().equals(former) || isFarEnough.getAsBoolean()) {
                 return true;
             }
             boolean isWild = scheduler.nowNs() < calmNs;
@@ -307,15 +344,19 @@ public final class WholeRun {
                     leader -> cancels
                             ? leader.resizes().cancel()
                             : leader.resizes().begin(sizes));
-            boolean isNear = job.view(leader -> leader.resizes().view())
-                    .map(ResizeRun::pause)
-                    .filter(pause -> !pause.isRehearsal() && pause.wallMs() - scheduler.wallMs() < 500)
-                    .isPresent();
-            if (isWild && dice.chance(isNear ? 0.7 : 0.05)) {
+
+            if (isWild && dice.chance(isTakeoverNear() ? 0.7 : 0.05)) {
                 job.suffer();
             }
             return false;
         });
+    }
+
+    private boolean isTakeoverNear() {
+        return job.view(leader -> leader.resizes().view())
+                .map(ResizeRun::pause)
+                .filter(pause -> !pause.isRehearsal() && pause.wallMs() - scheduler.wallMs() < 500)
+                .isPresent();
     }
 
     /// All timers and windows are due within ten seconds of the last input. Nothing more may come afterwards.

@@ -1,0 +1,16 @@
+# whole-2: a final savepoint that is written again after a loss covers new bridged records
+
+This bug is open. It has been seen only in the simulator.
+
+**Found by** the simulated run that has everything.
+
+**How it showed.** A job stopped at a final savepoint that covered a bridged partition up to offset 8. The partition then went back to offset 3.
+The operator deleted the stop from the logbook, as `accept-loss` advises, accepted the loss, and asked for the final savepoint again. That failed until producers had refilled the offsets, and then became whole.
+The restored job began at offset 8. It never counted the new records before that, and `status` had no problem.
+
+**Cause.** In a stopped job, `Savepoints.attempt` takes over the first attempt's `Bridged`, which holds bare offsets. `LandmarkSurvey` then takes its landmarks from the records that lie there now.
+
+**Fix.** None was built. Taking the lesser of the old offsets and the ferries' present ones is not enough, since the ferries go on through the new records.
+An acceptance in a stopped job could record the restore point's progress of the bridges, as `Rollback.Stop` does for a source that has grown. That should end [whole-3](whole-3.md) too.
+
+**Test.** `WholeRunTest.aFinalSavepointThatIsWrittenAgainCoversNoNewBridgedRecord` is expected to fail.

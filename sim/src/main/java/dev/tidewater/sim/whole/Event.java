@@ -1,0 +1,48 @@
+package dev.tidewater.sim.whole;
+
+import java.util.List;
+
+/// What happens to the job in a [WholeRun].
+public enum Event {
+    MOVES,
+    UPGRADE,
+    /// An input breaks the job's code, or hangs until it is skipped.
+    SKIP,
+    /// One clock is wrong until the next event has ended.
+    WRONG_CLOCK,
+    /// The bridged topic gains a partition.
+    GROWTH,
+    RESIZE,
+    RESTORE,
+    /// Logs go back, perhaps to before earlier events, but not to before the job's first restore point.
+    LOSS,
+    LOSS_IN_RESIZE,
+    /// The loss comes during a final savepoint. The operator takes another, and restores that.
+    LOSS_IN_RESTORE,
+
+    // No seed draws the others, since each shows an open bug.
+
+    /// The job's own partitions are stamped four seconds ahead, which is too little to be outvoted.
+    SLIGHTLY_FAST_CLOCK,
+    /// Logs go back to where they ended when the job was created or restored.
+    LOSS_SINCE_START,
+    /// As [#LOSS_IN_RESTORE], but the savepoint is whole already, and the bridged topic goes back.
+    LOSS_OF_PARCELS_AFTER_STOP,
+    /// The same for the bridge's copies.
+    LOSS_OF_COPIES_AFTER_STOP;
+
+    static final List<Event> DRAWN = List.of(
+            MOVES,
+            UPGRADE,
+            UPGRADE,
+            SKIP,
+            WRONG_CLOCK,
+            RESIZE,
+            RESIZE,
+            RESTORE,
+            LOSS,
+            LOSS,
+            LOSS_IN_RESIZE,
+            LOSS_IN_RESTORE,
+            GROWTH);
+}
