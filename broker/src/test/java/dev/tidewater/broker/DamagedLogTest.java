@@ -397,6 +397,7 @@ class DamagedLogTest {
         date(0);
         date(10);
         date(20);
+        Files.createFile(file(LOG, 30, ".snapshot")); // As every clean stop leaves one.
         Path clean = Files.createFile(dir.resolve(".kafka_cleanshutdown"));
         Triage.runAlone(disk);
         assertThat(clean).exists();
