@@ -123,9 +123,12 @@ public final class LaterStages {
     /// A sender has run its own timers before the records that earlier stages' timers caused. A keyed table's changes
     /// come before them all.
     private int precedence(Stage stage, ExchangeRecord record) {
-        if (topology.roots().get(Causes.stageOf(record.cause())) instanceof Node.Source source
-                && source.bridging().isTable()
-                && stage.run.rules(record.key(), record.timeMs()) >= Rules.SIXTH) {
+        Graph version = stage.run.graph(record.key(), record.timeMs());
+        int from = Causes.stageOf(record.cause());
+        if (version.rules() >= Rules.SIXTH
+                && from < version.wiring().stages().size()
+                && version.rootOfStage(from) instanceof Node.Source source
+                && source.bridging().isTable()) {
             return Integer.MAX_VALUE;
         }
         int origin = Causes.timerStageOf(record.cause());

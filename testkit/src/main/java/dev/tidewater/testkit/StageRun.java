@@ -126,7 +126,12 @@ final class StageRun {
 
     /// The number of the rules for a key at a time.
     int rules(byte[] key, long timeMs) {
-        return versionFor(key, timeMs).graph().rules();
+        return graph(key, timeMs).rules();
+    }
+
+    /// The version that handles a key at a time.
+    Graph graph(byte[] key, long timeMs) {
+        return versionFor(key, timeMs).graph();
     }
 
     /// The source or exchange of this stage, in the version that handles a key at a time.
