@@ -1,11 +1,18 @@
 package dev.tidewater.sim;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.resize.Sizes;
+import dev.tidewater.sim.cluster.Cluster;
+import dev.tidewater.sim.cluster.Node;
+import dev.tidewater.sim.cluster.Resizer;
 import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.fault.Archivist;
 import dev.tidewater.sim.log.Cleaner;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.world.Scheduler;
@@ -84,6 +91,19 @@ class SalvageTest {
     }
 
     @Test
+    void theCopiesOfLostRecordsStayOutAfterALaterRollback() {
+        send(1, 3);
+        scene.pass(5);
+        scene.world.brokers().goBack(scene.source, 0);
+        assertThat(countAfterAcceptance()).isZero();
+        send(0, 3);
+        scene.pass(5);
+        Cleaner.compact(scene.source);
+        loseFrontiers();
+        assertThat(countAfterAcceptance()).as("the one new record that is left").isEqualTo(1);
+    }
+
+    @Test
     @KnownBug(id = "leads-1", failsWith = "expected: 4")
     void alsoIfNoSurvivorFollowsThem() {
         send(0, 3);
@@ -95,6 +115,36 @@ class SalvageTest {
         send(0, 1);
         Cleaner.compact(scene.source);
         assertThat(countAfterAcceptance()).isEqualTo(4);
+    }
+
+    @Test
+    void thoseInTheLanesOfAnUndoneResizeCountToo() {
+        try (Scene small = Scene.bridged(Setup.standard(2, 1).withRealState().withStandbys(0))) {
+            small.pass(25);
+            SimPartition home = small.world.input(new LaneId(0, 0));
+            long end = home.end();
+            Resizer resizer = new Resizer(small.cluster, _ -> {});
+            var _ = small.leader().resizes().begin(new Sizes(2, 8, 1, 1));
+            small.await(() -> {
+                Archivist.doChores(small.cluster);
+                return resizer.result().isPresent();
+            });
+            Cluster successor = resizer.result().orElseThrow();
+            IntStream.range(0, 3).forEach(_ -> small.send(keyOf(1), "compacted"));
+            small.pass(20);
+            Cleaner.compact(small.source);
+            small.world.brokers().goBack(home, end);
+            small.pass(10);
+            small.await(requireNonNull(successor.leader()).acceptLosses(Recovery.GO_BACK)::isDone);
+            small.pass(12);
+            small.acceptLosses();
+            small.send(keyOf(1), "probe");
+            small.pass(10);
+            successor.nodes().forEach(Node::kill);
+            assertThat(small.world.brokers().partitions("out").stream().flatMap(sink -> sink.records().stream()))
+                    .map(record -> new String(requireNonNull(record.payload().value()), UTF_8))
+                    .contains("probe 4");
+        }
     }
 
     private SimPartition copies(int lane) {

@@ -119,7 +119,7 @@ public record Progress(
     /// The same once a rollback has made its later copies stale.
     public Progress with(Salvage next) {
         Salvage last = knownGaps().salvage();
-        Gaps known = knownGaps().with(last == null || last.isPassedBy(offsets) ? next : next.after(last));
+        Gaps known = knownGaps().with(last == null ? next : next.after(last, !last.isPassedBy(offsets)));
         return new Progress(offsets, timeMs, heardMs, skip, skippedMs, earlier, late, waitingMs, fenced, known);
     }
 

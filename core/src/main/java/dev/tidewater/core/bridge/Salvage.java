@@ -1,6 +1,7 @@
 package dev.tidewater.core.bridge;
 
 import dev.tidewater.core.log.Offsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -26,17 +27,21 @@ public record Salvage(int rollback, List<Offsets> copies, List<Long> ends, List<
                 .allMatch(partition -> offsets.getOrDefault(partition, 0L) >= end(partition));
     }
 
-    /// The same for a bridge that still needs what an earlier rollback had left it.
-    Salvage after(Salvage earlier) {
-        List<Offsets> both = IntStream.range(0, copies.size())
-                .mapToObj(lane -> lane < earlier.copies.size()
-                        ? new Offsets(
-                                Math.min(
-                                        earlier.copies.get(lane).from(),
-                                        copies.get(lane).from()),
-                                copies.get(lane).to())
-                        : copies.get(lane))
-                .toList();
+    /// The same with an earlier rollback's doubts, and with its copies if the bridge still needs those.
+    Salvage after(Salvage earlier, boolean needsCopies) {
+        List<Offsets> both = new ArrayList<>(copies);
+        for (int lane = 0; needsCopies && lane < earlier.copies.size(); lane++) {
+            Offsets old = earlier.copies.get(lane);
+            if (lane < copies.size()) {
+                both.set(
+                        lane,
+                        new Offsets(
+                                Math.min(old.from(), copies.get(lane).from()),
+                                copies.get(lane).to()));
+            } else {
+                both.add(old);
+            }
+        }
         return new Salvage(
                 rollback,
                 both,

@@ -130,7 +130,12 @@ final class StaleCopies implements AutoCloseable {
         Slice header = record.header(ORIGIN_HEADER);
         Origin origin = header == null
                 ? null
-                : Origin.read(header, signer, new LaneId(home.index(), reading.lane()), record.key(), record.value());
+                : Origin.read(
+                        header,
+                        signer,
+                        new LaneId(home.index(), reading.lane() % home.lanes()),
+                        record.key(),
+                        record.value());
         if (origin != null && !Rewinds.isLost(reuse, origin.lane().index(), origin.offset())) {
             reading.visitor().accept(record, origin);
         }

@@ -28,6 +28,10 @@ record Salvages(int rollback, Basis basis, Damage damage, List<RestorePoint> poi
             long end = remains.end(home.partition(lane));
             copies.add(new Offsets(Math.clamp(passed.from(), 0, end), end));
         }
+        // The lanes of a resize that has been undone have copies too.
+        for (int lane = home.lanes(); damage.followsUnknown() && lane < remains.partitions(home.topic()); lane++) {
+            copies.add(new Offsets(0, remains.end(home.partition(lane))));
+        }
         int atFirst = damage.layout()
                 .spec()
                 .startOffsets()
