@@ -18,3 +18,5 @@
 - **Tests.** `ExpiredSinksTest.acceptingAnExpiryRepeatsNothingThatWasMarked`. `acceptingAnExpiryRepeatsNothingAtAll` is expected to fail.
 
 **Ended in 0.5.0.** The leader [trims the sinks](../wrong-clocks.md#deleting) by their owners' retention, so nothing expires while the job is down. Output that somebody else deletes then is still a loss.
+
+**Still open:** a killed job repeats its last seconds of output if compaction or an operator has removed them. `OpenLossBugsTest.aKilledJobRepeatsNothingThoughItsLastOutputWasDeleted` is expected to fail.

@@ -18,3 +18,5 @@ It takes two losses. State stays right, and so does a consumer that follows the 
   provided that the header also has the predecessor's digest to tell so. That changes a format and lengthens records, and has not been tried.
 
 **Ended** by [one rule for standing output](../standing-output.md): a record now replaces only the one of its own ordinal, so no owner has to remember that a bin has differed.
+
+**Still open:** an abandoned record passes for standing if its replacement is lost and too old to be made again. `accept-loss` names those offsets. `OpenLossBugsTest.anAbandonedAnswerNeverStandsAgain` is expected to fail.

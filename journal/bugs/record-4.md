@@ -7,3 +7,5 @@
 - **Failed attempt.** Doubting all output since the checkpoint gave repeats in 2 of 500 seeds in which every partition went back.
 - **Cost.** The records that fill the gap come after that one batch, so a key's outputs there are out of order. Their ordinals tell. It needs format 4, and does not cover a bridge's rejects.
 - **Test.** `AcceptedLossTest.aSinksLostOutputIsSentAgainThoughLaterOutputHasReachedIt`
+
+**Still open:** a key's order. A bin that has to send one record again could send all later ones too, at the price of repeats. That has not been tried. `OpenLossBugsTest.outputThatIsSentAgainKeepsItsKeysOrder` is expected to fail.

@@ -489,7 +489,7 @@ class AcceptedLossTest {
     }
 
     /// The partition goes back while the record that an event causes there is on its way.
-    private static void loseJustBefore(Scene scene, SimPartition partition, long end, String event) {
+    static void loseJustBefore(Scene scene, SimPartition partition, long end, String event) {
         scene.send("key", event);
         scene.await(() -> new String(partition.records().getLast().payload().value(), UTF_8).startsWith(event));
         Stored.Payload next = partition.records().getLast().payload();

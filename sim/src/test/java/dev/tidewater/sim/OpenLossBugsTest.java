@@ -1,0 +1,118 @@
+package dev.tidewater.sim;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import dev.tidewater.sim.cluster.Janitor;
+import dev.tidewater.sim.cluster.Node;
+import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.invariant.Standing;
+import dev.tidewater.testing.KnownBug;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/// The losses after which a job is not yet exact.
+class OpenLossBugsTest {
+    private static final int BEYOND_ALL_POINTS = 1_500;
+
+    private final Scene scene = new Scene(Setup.standard(1, 1).withStandbys(0).withInputRetention(86_400_000));
+
+    @BeforeEach
+    void countOneEvent() {
+        Janitor.employ(scene.cluster, _ -> {}, 0);
+        scene.pass(15);
+        send("a");
+    }
+
+    @AfterEach
+    void close() {
+        scene.close();
+    }
+
+    @Test
+    @KnownBug(id = "record-4", failsWith = "[\"a 1\", \"c 3\", \"b 2\"]")
+    void outputThatIsSentAgainKeepsItsKeysOrder() {
+        long from = scene.sink.end();
+        send("b");
+        AcceptedLossTest.loseJustBefore(scene, scene.sink, from, "c");
+        scene.acceptLosses();
+        assertThat(standing()).containsExactly("a 1", "b 2", "c 3");
+    }
+
+    @Test
+    @KnownBug(id = "doubt-1", failsWith = "[\"a 1\", \"lost 2\"]")
+    void anAbandonedAnswerNeverStandsAgain() {
+        long end = scene.source.end();
+        send("lost");
+        scene.world.brokers().goBack(scene.source, end);
+        scene.pass(10);
+        scene.acceptLosses();
+        long replacement = scene.sink.end();
+        send("b");
+        scene.pass(BEYOND_ALL_POINTS);
+        scene.world.brokers().goBack(scene.sink, replacement);
+        scene.pass(10);
+        scene.acceptLosses();
+        assertThat(standing()).doesNotContain("lost 2");
+    }
+
+    @Test
+    @KnownBug(id = "B-2", failsWith = "no restore point from before the loss is left")
+    void restorePointsReachAsFarBackAsTheInput() {
+        Runnable restore = scene.backUpKafka();
+        send("lost");
+        scene.pass(BEYOND_ALL_POINTS);
+        restart(restore);
+        assertThatCode(scene::acceptLosses).doesNotThrowAnyException();
+        send("b");
+        assertThat(scene.output()).containsExactly("a 1", "b 2");
+    }
+
+    @Test
+    @KnownBug(id = "J-2", failsWith = "the hole is reported")
+    void aHoleInTheMiddleOfASinkIsReported() {
+        long from = scene.sink.end();
+        send("b");
+        long to = scene.sink.end();
+        send("c");
+        restart(() -> scene.sink.loseBetween(from, to));
+        assertThat(scene.problems())
+                .as("the hole is reported")
+                .anyMatch(each -> each.startsWith("out-0 has lost records"));
+    }
+
+    @Test
+    @KnownBug(id = "K2-9", failsWith = "[\"a 1\", \"b 2\", \"b 2\"]")
+    void aKilledJobRepeatsNothingThoughItsLastOutputWasDeleted() {
+        scene.send("key", "b");
+        scene.await(() -> scene.output().size() == 2);
+        restart(scene::expireSinks);
+        scene.acceptLosses();
+        assertThat(scene.output()).containsExactly("a 1", "b 2");
+    }
+
+    private void send(String value) {
+        scene.send("key", value);
+        scene.pass(10);
+    }
+
+    private void restart(Runnable meanwhile) {
+        scene.cluster.nodes().forEach(Node::kill);
+        scene.pass(1);
+        meanwhile.run();
+        scene.cluster.nodes().forEach(Node::start);
+        scene.pass(30);
+    }
+
+    private List<String> standing() {
+        Standing standing = new Standing(scene.leader().outputCounts(), scene.world.brokers());
+        return scene.sink.records().stream()
+                .filter(record -> standing.of(scene.sink.name(), record.offset()) == Standing.Verdict.STANDS)
+                .map(record -> new String(requireNonNull(record.payload().value()), UTF_8))
+                .toList();
+    }
+}
