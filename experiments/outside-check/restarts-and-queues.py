@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Aims at two rules, under the fleet job's load and beside a producer that counts what Kafka confirms.
 
-With `clocks`, each broker's clock is ahead in turn, so that their restarts come close together. With `cut`, a broker is paused again and
+With `clocks`, each broker's clock is ahead in turn, and then each is killed and started. With `cut`, a broker is paused again and
 again, which resembles a queue of new connections, while a worker is cut off from another broker.
 It exits with 1 if a confirmed record is lost, that worker is not evicted, the job does not recover, or `verify` fails.
 Its arguments are an unpacked release and those faults. It needs confluent_kafka, and what all-faults.py needs.
@@ -52,10 +52,14 @@ def set_clocks_back():
         cluster.set_clock(name, 3600)
         time.sleep(3)
         cluster.set_clock(name, 0)
-    expect("all brokers have started again", lambda: all(logged([name], "Starting again") for name in BROKERS))
-    say("\n".join(logged(BROKERS, "Starting again")))
-    before = len(confirmed)
-    expect("Kafka confirms records", lambda: len(confirmed) > before + 500)
+    admin = AdminClient(CONFIG)
+    partitions = lambda: [each for topic in admin.list_topics(timeout=PATIENCE).topics.values() for each in topic.partitions.values()]
+    for name in BROKERS:
+        expect("all brokers are in sync", lambda: all(len(each.isrs) == len(each.replicas) for each in partitions()))
+        cluster.kill(name)
+        before = len(confirmed)
+        expect("Kafka confirms records", lambda: len(confirmed) > before + 500)
+        cluster.start(name)
 
 
 def cut_beside_pauses():

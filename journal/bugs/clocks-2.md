@@ -1,6 +1,6 @@
 # clocks-2: brokers did not start after one's clock was set right
 
-- **Found by** [the outside check](../all-faults.md), with seed 93001 and the default partitioning. [clocks-3](clocks-3.md) is what is left of it.
+- **Found by** [the outside check](../all-faults.md), with seed 93001 and the default partitioning. The fix of [clocks-3](clocks-3.md) has since replaced the restart that is described here.
 - **How it showed.** All brokers were starting. Broker 0's clock was eight days ahead, and was set right within a second of its controller's start. From then on it voted for broker 1 but never fetched, through 144 elections in five minutes.
   Broker 2 saw later metadata on one disk only, and misleadingly advised `go-on-without 0 2`. The first guess, that the rule for comparing disks was at fault, was wrong.
 - **Cause.** Kafka measures its backoffs by the wall clock, so one that begins before such a step lasts for eight days. When the clock was put ahead again by hand, all three brokers ran within 8 s.

@@ -56,7 +56,6 @@ public final class BrokerMain {
         door.admit();
         if (hasPeers) {
             new Steward(members, disk, door.waivers(), notice).start();
-            new ClockWatch(members).start();
         } else {
             disk.caughtUp().confirm();
         }
@@ -73,6 +72,7 @@ public final class BrokerMain {
 
     /// It comes before any use of Kafka's logs in this process.
     static void patchKafka() throws IOException, IllegalAccessException {
+        SteadyClock.install();
         IndexLookups.install();
         AbortedEntries.install();
         KafkaPatch.install(

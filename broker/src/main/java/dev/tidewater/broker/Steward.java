@@ -51,7 +51,7 @@ final class Steward {
         }
     }
 
-    static void repeat(Task task) {
+    private static void repeat(Task task) {
         Thread.ofPlatform().daemon().name("tidewater-steward").start(() -> {
             try {
                 while (true) {
