@@ -1,6 +1,6 @@
 # whole-2: a final savepoint that is written again after a loss covers new bridged records
 
-This bug is open. It has been seen only in the simulator.
+This bug has been seen only in the simulator.
 
 **Found by** the simulated run that has everything.
 
@@ -10,7 +10,7 @@ The restored job began at offset 8. It never counted the new records before that
 
 **Cause.** In a stopped job, `Savepoints.attempt` takes over the first attempt's `Bridged`, which holds bare offsets. `LandmarkSurvey` then takes its landmarks from the records that lie there now.
 
-**Fix.** None was built. Taking the lesser of the old offsets and the ferries' present ones is not enough, since the ferries go on through the new records.
-An acceptance in a stopped job could record the restore point's progress of the bridges, as `Rollback.Stop` does for a source that has grown. That should end [whole-3](whole-3.md) too.
+**Fix.** An acceptance records where each bridge went back to, in its `Salvage`. The leader of a stopped job lowers the attempt's offsets and ends to those.
+The ferries' present offsets would not do, since they go on through the new records.
 
-**Test.** `WholeRunTest.aFinalSavepointThatIsWrittenAgainCoversNoNewBridgedRecord` is expected to fail.
+**Test.** `WholeRunTest.aFinalSavepointThatIsWrittenAgainCoversNoNewBridgedRecord`.

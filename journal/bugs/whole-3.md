@@ -1,6 +1,6 @@
 # whole-3: a stopped job cannot write its final savepoint again after its copies were lost
 
-This bug is open. It has been seen only in the simulator.
+This bug has been seen only in the simulator.
 
 **Found by** the simulated run that has everything.
 
@@ -9,6 +9,6 @@ The job stayed stopped, and every further final savepoint failed with "a bridge 
 
 **Cause.** It is that of [whole-2](whole-2.md). `SavingLanes.flawOf` compares the cut with the lanes' ends from before the loss, and the copies that were made again end earlier.
 
-**Fix.** None was built.
+**Fix.** It is that of whole-2.
 
-**Test.** `WholeRunTest.aFinalSavepointCanBeWrittenAgainAfterCopiesWereLost` is expected to fail.
+**Test.** `WholeRunTest.aFinalSavepointCanBeWrittenAgainAfterCopiesWereLost`.

@@ -36,13 +36,11 @@ class WholeRunTest {
     }
 
     @Test
-    @KnownBug(id = "whole-2", failsWith = "shipped has")
     void aFinalSavepointThatIsWrittenAgainCoversNoNewBridgedRecord() {
         runCalmly(Event.LOSS_OF_PARCELS_AFTER_STOP);
     }
 
     @Test
-    @KnownBug(id = "whole-3", failsWith = "a bridge had passed that time")
     void aFinalSavepointCanBeWrittenAgainAfterCopiesWereLost() {
         runCalmly(Event.LOSS_OF_COPIES_AFTER_STOP);
     }

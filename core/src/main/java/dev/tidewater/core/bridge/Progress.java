@@ -116,8 +116,9 @@ public record Progress(
         return then.plus(new Progress(Map.of(), 0, 0, null, 0, null, null, null, fenced, read));
     }
 
-    /// The same once a rollback has made its later copies stale.
-    public Progress with(Salvage next) {
+    /// The same once a rollback has made its later copies stale. It fills in [Salvage#from].
+    public Progress with(Salvage stale) {
+        Salvage next = new Salvage(stale.rollback(), offsets, stale.copies(), stale.ends(), stale.doubts());
         Salvage last = knownGaps().salvage();
         Gaps known = knownGaps().with(last == null ? next : next.after(last, !last.isPassedBy(offsets)));
         return new Progress(offsets, timeMs, heardMs, skip, skippedMs, earlier, late, waitingMs, fenced, known);

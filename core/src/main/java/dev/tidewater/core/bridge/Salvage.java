@@ -4,6 +4,7 @@ import dev.tidewater.core.log.Offsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -11,10 +12,12 @@ import java.util.stream.Stream;
 /// retention has removed since.
 ///
 /// @param rollback the number of the one that has taken it back
+/// @param from the offsets to which it went back. It begins anew in a partition that has none.
 /// @param copies for each home lane, the offsets among which they lie
 /// @param ends where the bridged partitions ended then
 /// @param doubts one for each loss in the bridged topic after which nobody has said where the new records begin
-public record Salvage(int rollback, List<Offsets> copies, List<Long> ends, List<Doubt> doubts) {
+public record Salvage(
+        int rollback, Map<Integer, Long> from, List<Offsets> copies, List<Long> ends, List<Doubt> doubts) {
     /// A copy from before the rollback may be that of a lost record, if its original had this offset or a later one.
     public record Doubt(int rollback, int partition, long from) {}
 
@@ -42,8 +45,14 @@ public record Salvage(int rollback, List<Offsets> copies, List<Long> ends, List<
                 both.add(old);
             }
         }
+        Map<Integer, Long> least = new TreeMap<>(from);
+        if (needsCopies) {
+            least.keySet().retainAll(earlier.from.keySet());
+            least.replaceAll((partition, offset) -> Math.min(offset, earlier.from.getOrDefault(partition, offset)));
+        }
         return new Salvage(
                 rollback,
+                least,
                 both,
                 ends,
                 Stream.concat(earlier.doubts.stream(), doubts.stream())

@@ -1,5 +1,7 @@
 package dev.tidewater.core.coordinator.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.savepoint.SaveOrder;
@@ -9,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +57,24 @@ public record SavepointBook(
     }
 
     /// All copies of the bridged partitions' records before `offsets` lie before the lanes' `ends`.
-    public record Bridged(Map<Integer, Long> offsets, List<Long> ends) {}
+    ///
+    /// @param rollback the number of the last one that it allows for
+    public record Bridged(
+            Map<Integer, Long> offsets,
+            List<Long> ends,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int rollback) {
+        /// What still holds once a rollback has taken the bridge back to another place.
+        public Bridged noFurtherThan(Bridged back) {
+            Map<Integer, Long> left = new TreeMap<>(offsets);
+            left.replaceAll((partition, offset) -> Math.min(offset, back.offsets.getOrDefault(partition, 0L)));
+            return new Bridged(
+                    left,
+                    IntStream.range(0, ends.size())
+                            .mapToObj(lane -> Math.min(ends.get(lane), back.ends.get(lane)))
+                            .toList(),
+                    back.rollback);
+        }
+    }
 
     /// The run that is under way, if any.
     public @Nullable SavepointRun current() {
@@ -82,6 +103,17 @@ public record SavepointBook(
 
     public SavepointBook attempting(Attempt next) {
         return new SavepointBook(next.order().id(), runs, next, stoppedMs, schedule);
+    }
+
+    /// Replaces [Attempt#bridged].
+    public SavepointBook with(Map<Integer, Bridged> bridged) {
+        Attempt old = requireNonNull(attempt);
+        return new SavepointBook(
+                lastId,
+                runs,
+                new Attempt(old.order(), old.number(), old.isPinned(), bridged, old.landmarks()),
+                stoppedMs,
+                schedule);
     }
 
     public SavepointBook without(long id) {

@@ -8,6 +8,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -45,7 +46,7 @@ record Salvages(int rollback, Basis basis, Damage damage, List<RestorePoint> poi
                 .filter(each -> basis instanceof PointBasis && (damage.hasGoneBack(each) || damage.followsUnknown()))
                 .map(each -> new Salvage.Doubt(rollback, each.index(), damage.survivedTo(each, points, remains)))
                 .toList();
-        return Optional.of(
-                new Salvage(rollback, copies, bridged.stream().map(remains::end).toList(), doubts));
+        return Optional.of(new Salvage(
+                rollback, Map.of(), copies, bridged.stream().map(remains::end).toList(), doubts));
     }
 }

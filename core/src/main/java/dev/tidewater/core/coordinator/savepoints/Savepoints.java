@@ -276,6 +276,7 @@ public final class Savepoints {
 
     /// Takes the next step, if one is due.
     public void review() {
+        heedRollbacks();
         if (!isRecorded()) {
             return;
         }
@@ -310,6 +311,17 @@ public final class Savepoints {
             follow(run, requireNonNull(book.attempt()));
         } else if (run.state() == State.SEALING) {
             reviewSealing(run, requireNonNull(book.attempt()));
+        }
+    }
+
+    /// A stopped job's ferries have gone on, so it keeps their places from its first attempt for all later ones.
+    private void heedRollbacks() {
+        SavepointBook.Attempt attempt = book.attempt();
+        if (attempt != null && book.stoppedMs() != 0 && lanes.areReady()) {
+            Map<Integer, SavepointBook.Bridged> left = lanes.leftOf(attempt.bridged());
+            if (!left.equals(attempt.bridged())) {
+                change(book.with(left));
+            }
         }
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bridge.Progress;
+import dev.tidewater.core.bridge.Salvage;
 import dev.tidewater.core.coordinator.cluster.SavepointBook;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.ledger.LaneLedger;
@@ -12,6 +13,7 @@ import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.ledger.Saving;
 import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
@@ -139,10 +141,42 @@ final class SavingLanes {
             if (bridge.kind() == Stage.Kind.BRIDGE) {
                 Map<Integer, Long> offsets = copiedBy(bridge);
                 Stage home = layout.stage(layout.stageOf(bridge.root()));
-                located.put(home.index(), endsOf(home).thenApply(ends -> new SavepointBook.Bridged(offsets, ends)));
+                int rollback = ledgerOf(new LaneId(bridge.index(), 0)).rewinds().rollbackNumber();
+                located.put(
+                        home.index(),
+                        endsOf(home).thenApply(ends -> new SavepointBook.Bridged(offsets, ends, rollback)));
             }
         }
         return located;
+    }
+
+    /// What the rollbacks since [#locateBridges] have left of its result.
+    Map<Integer, SavepointBook.Bridged> leftOf(Map<Integer, SavepointBook.Bridged> located) {
+        Map<Integer, SavepointBook.Bridged> left = new TreeMap<>(located);
+        for (Stage bridge : layout.stages()) {
+            Salvage back = bridge.kind() == Stage.Kind.BRIDGE ? salvageOf(new LaneId(bridge.index(), 0)) : null;
+            if (back != null) {
+                left.computeIfPresent(
+                        layout.stageOf(bridge.root()),
+                        (_, old) -> old.rollback() < back.rollback() ? old.noFurtherThan(startOf(bridge, back)) : old);
+            }
+        }
+        return left;
+    }
+
+    private SavepointBook.Bridged startOf(Stage bridge, Salvage back) {
+        Map<Integer, Long> offsets = Progress.passedByAll(
+                layout,
+                bridge,
+                reused().getOrDefault(bridge.topic(), Reuse.NONE),
+                lane -> new Progress(
+                        Objects.requireNonNullElse(salvageOf(lane), back).from(), 0, 0));
+        return new SavepointBook.Bridged(
+                offsets, back.copies().stream().map(Offsets::from).toList(), back.rollback());
+    }
+
+    private @Nullable Salvage salvageOf(LaneId ferry) {
+        return ledgerOf(ferry).bridged().knownGaps().salvage();
     }
 
     private CompletableFuture<List<Long>> endsOf(Stage home) {
