@@ -226,4 +226,11 @@ class SharedTablesTest {
                         .run())
                 .doesNotThrowAnyException();
     }
+
+    /// The keyed table's bridge is moved again and again before its time has left the rows that are loaded first.
+    @Test
+    void aMoveJustAfterATablesLoadIsNoOutage() {
+        assertThat(new Simulation(Scenario.drawForTables(2068), null).run().handoffs())
+                .isPositive();
+    }
 }

@@ -20,6 +20,7 @@ import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Migration;
+import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;
@@ -295,7 +296,7 @@ public final class Ferry implements AutoCloseable {
 
     private void openNewPartitions(long presentMs) {
         boolean wasUnwatched = partitions == 0
-                && start.timeMs() > 0
+                && start.timeMs() > SourceOrder.FIRST_MS + 1 // Up to there, it has only loaded a table.
                 && presentMs - Math.max(start.timeMs(), start.heardMs()) > RETRY_MS;
         for (int count = log.partitions(share.stage().topic()); partitions < count; partitions++) {
             Partition partition = share.stage().partition(partitions);
