@@ -15,6 +15,7 @@ import dev.tidewater.node.job.ClaimedStore;
 import dev.tidewater.node.job.JobCode;
 import dev.tidewater.node.job.JobRecord;
 import dev.tidewater.node.job.MigrationGate;
+import dev.tidewater.node.job.RestoredRecord;
 import dev.tidewater.node.job.StoredLogbook;
 import dev.tidewater.node.job.Trial;
 import dev.tidewater.node.job.VersionStore;
@@ -173,6 +174,7 @@ public final class Cluster {
             try (Topics topics = Topics.open(complete.kafka())) {
                 String name = code.name();
                 JobRecord job = JobRecord.read(topics, name).orElseThrow(() -> new NoSuchJob(name, complete.kafka()));
+                job = jars == null ? job : RestoredRecord.regain(job, complete, topics);
                 JobCode hosted = code.hosted(job);
                 Layout layout = job.layout(hosted, complete);
                 found = new Found(job, hosted, layout, job.bind(topics.pinned(), layout));

@@ -12,7 +12,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Tells a node of the amendments to its job's record, by which it learns of a resize.
-public record RecordWatch(Cluster cluster, Consumer<JobRecord> node) {
+///
+/// @param onOtherJob is given the record instead, if that is of a job which came before or after this one
+public record RecordWatch(Cluster cluster, Consumer<JobRecord> node, Consumer<JobRecord> onOtherJob) {
     private static final Logger LOG = LoggerFactory.getLogger(RecordWatch.class);
 
     /// No output waits for it.
@@ -31,9 +33,7 @@ public record RecordWatch(Cluster cluster, Consumer<JobRecord> node) {
                 List<Long> end = topics.endOffsets(JobRecord.topicOf(job.name()));
                 if (!end.equals(known)) {
                     JobRecord newest = job.amend(topics, UnaryOperator.identity());
-                    if (newest.id().equals(job.id())) {
-                        node.accept(newest);
-                    }
+                    (newest.id().equals(job.id()) ? node : onOtherJob).accept(newest);
                     known = end;
                 }
             } catch (KafkaException | LogGapException e) {

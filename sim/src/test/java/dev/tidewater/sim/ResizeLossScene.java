@@ -186,11 +186,16 @@ final class ResizeLossScene implements AutoCloseable {
     }
 
     /// Replaces the job by one from its final savepoint, with at least a lane for each of the source's partitions.
-    void replace() throws IOException {
+    /// Returns a backup from between the two jobs.
+    Map<Partition, Long> replace() throws IOException {
         assertThat(beginSavepoint("final", true)).isEmpty();
         assertThat(awaitSavepoint()).returns(SavepointRun.State.WHOLE, SavepointRun::state);
         passMs(8_000);
-        keptCounts.addAll(requireNonNull(job().leader()).outputCounts());
+        if (!logbook().accepted().isEmpty()) {
+            keptCounts.addAll(requireNonNull(job().leader()).outputCounts());
+        }
+        Map<Partition, Long> atRestore = backUp();
+        passMs(1_000);
         job().nodes().forEach(Node::kill);
 
         Savepoint savepoint = Savepoint.open(job().archive().at("final"));
@@ -214,8 +219,12 @@ final class ResizeLossScene implements AutoCloseable {
                 Restoration.Inheritance.NONE);
         JobSpec spec = new JobSpec(lanes, 2 * lanes, 1, 3, "another", Map.of("outside", bridged)).restoredBy(start);
         former = new Cluster(first.restored(new Layout(first.layout().graph(), spec), savepoint, succession));
+        former.world()
+                .logbook()
+                .putBack(List.of(new Logbook.Restored(savepoint.manifest().landmarks(), List.of())));
         root = former;
         clusters.add(former);
+        return atRestore;
     }
 
     /// Where each partition ends.

@@ -134,6 +134,19 @@ public final class Logbook {
     /// @param counts its final ones, if it has any, and those that it had of other layouts
     public record Estate(JobSpec spec, List<OutputCount> counts) {}
 
+    /// The landmarks of the savepoint that the job was started from, in the topics that it has taken over. While those
+    /// hold, it can go back to its first state. It needs format 6.
+    ///
+    /// @param rows the [java.util.Arrays#hashCode(byte[])] of each value with which the restore has begun the table
+    /// log.
+    ///     Those may be written again, and so have no landmark.
+    public record Restored(List<Sighting> landmarks, List<Integer> rows) implements Entry {
+        @Override
+        public String name() {
+            return "restored";
+        }
+    }
+
     /// A resize has been given this incarnation, which no other may get. It needs format 6.
     public record Numbered(int incarnation) implements Entry {
         @Override
@@ -214,6 +227,7 @@ public final class Logbook {
     private final List<Found> open = new ArrayList<>();
     private @Nullable Begun begun;
     private @Nullable Stopped stopped;
+    private @Nullable Restored restored;
     private final SortedMap<Integer, Undone> undone = new TreeMap<>();
     private final Map<Integer, Undone> leaving = new TreeMap<>();
     private int lastIncarnation;
@@ -232,7 +246,7 @@ public final class Logbook {
             case Found found -> found.acceptances();
             case Begun each -> each.number() - 1;
             case Undone each -> each.number() - 1;
-            case Stopped _, Numbered _, Leaving _ -> 0;
+            case Stopped _, Restored _, Numbered _, Leaving _ -> 0;
             case Accepted acceptance -> acceptance.number();
             case Sealed sealed -> sealed.id().acceptances();
         };
@@ -242,6 +256,7 @@ public final class Logbook {
         switch (entry) {
             case Page page -> pages.put(page.name(), page);
             case Sealed _ -> {}
+            case Restored start -> restored = start;
             case Numbered(int incarnation) -> lastIncarnation = Math.max(lastIncarnation, incarnation);
             case Leaving(Undone each) -> leaving.put(each.number() - 1, each);
             case Undone each -> addUndone(each);
@@ -309,6 +324,10 @@ public final class Logbook {
     /// The acceptance that has begun and not ended, if there is one.
     public @Nullable Begun begun() {
         return begun != null && begun.number() > acceptances() ? begun : null;
+    }
+
+    public @Nullable Restored restored() {
+        return restored;
     }
 
     public @Nullable Stopped stopped() {

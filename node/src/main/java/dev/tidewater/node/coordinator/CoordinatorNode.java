@@ -64,10 +64,13 @@ public final class CoordinatorNode {
         TakeoverGuard guard = new TakeoverGuard(cluster);
         serving = serve(cluster.job());
         ApiServer.start(config, exchange -> serving.api().handle(exchange));
-        new RecordWatch(cluster, job -> {
-                    heed(job);
-                    guard.check(job);
-                })
+        new RecordWatch(
+                        cluster,
+                        job -> {
+                            heed(job);
+                            guard.check(job);
+                        },
+                        guard::check)
                 .start();
     }
 

@@ -5,6 +5,7 @@ import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.job.JobRecord;
 import dev.tidewater.node.job.JobResize;
+import dev.tidewater.node.job.RestoredRecord;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Executor;
@@ -25,14 +26,19 @@ final class TakeoverGuard {
         this.cluster = cluster;
     }
 
-    /// Amends a record that lacks a takeover or its undoing. It returns at once, since the store may be away.
+    /// Amends a record that lacks a restore, a takeover or its undoing. It returns at once, since the store may be
+    /// away.
     void check(JobRecord job) {
         thread.execute(() -> Waits.until(Waits.FOREVER, RETRY, () -> compare(job)));
     }
 
     private boolean compare(JobRecord seen) {
         try (Topics topics = Topics.open(cluster.connection())) {
-            new JobResize(cluster.as(seen), topics).followStore();
+            if (seen.id().equals(cluster.job().id())) {
+                new JobResize(cluster.as(seen), topics).followStore();
+            } else {
+                var _ = RestoredRecord.regain(seen, cluster.job().store(cluster.config()), cluster.config(), topics);
+            }
             return true;
         } catch (IOException | RuntimeException e) {
             LOG.warn("The job's layout is compared with the store's later: {}", e.toString());

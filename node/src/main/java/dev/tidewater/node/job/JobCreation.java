@@ -74,7 +74,7 @@ public final class JobCreation {
                 StoreClaim.claim(job.store(config), job.id());
                 return job;
             }
-            job = existing.get();
+            job = RestoredRecord.regain(existing.get(), config, topics);
         }
         JobCode hosted = code.hosted(job);
         Layout layout = job.layout(hosted, config);

@@ -5,16 +5,19 @@ import static java.util.Objects.requireNonNull;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
+import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.model.TopicNames;
 import dev.tidewater.core.savepoint.Handover;
 import dev.tidewater.core.savepoint.RestoreRefusedException;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.core.savepoint.SavepointSchedule;
+import dev.tidewater.kafka.BlockingLog;
 import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.TopicIdentity;
 import dev.tidewater.kafka.TopicSetup;
@@ -30,6 +33,8 @@ import dev.tidewater.state.store.PatientStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,6 +44,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
@@ -131,7 +137,9 @@ public final class JobRestore implements AutoCloseable {
                 .hosted(former == null ? Hosting.USUAL : Hosting.of(former.job()), Rules.NEWEST);
         try (Topics topics = Topics.open(config.kafka())) {
             JobCreation.awaitBrokers(config, topics, progress);
-            JobRecord job = JobRecord.read(topics, code.job().name()).orElse(null);
+            JobRecord job = JobRecord.read(topics, code.job().name())
+                    .map(seen -> RestoredRecord.regain(seen, config, topics))
+                    .orElse(null);
             if (job == null || !hasMade(job)) {
                 job = restore(config, code, topics, job, progress);
             }
@@ -140,12 +148,47 @@ public final class JobRestore implements AutoCloseable {
             }
             demandSame(job, code, config);
             StoreClaim.claim(job.store(config), job.id());
+            keepCopy(job, config);
             retireFormer(job, topics, progress);
             return Optional.of(job);
         } catch (RestoreRefusedException e) {
             throw new UserError(String.valueOf(e.getMessage()), e);
         } catch (IOException e) {
             throw failed(e);
+        }
+    }
+
+    /// See [RestoredRecord].
+    private void keepCopy(JobRecord job, Config config) throws IOException {
+        if (former != null && job.spec().incarnation() > 1 && job.wiring() == null) {
+            try (CheckpointStore store = CheckpointStore.attach(job.store(config))) {
+                new StoredAmendments(store)
+                        .keepRestored(new RestoredRecord.Copy(former.job().id(), job));
+            }
+        }
+    }
+
+    /// Tells the job's logbook what its first state rests on.
+    private void noteStart(Layout layout, Handover handover, Topics topics, String url) throws IOException {
+        Set<String> taken = Stream.concat(layout.topics().stream().map(Topic::name), layout.existingTopics().stream())
+                .filter(handover.succession().shared()::contains)
+                .collect(Collectors.toSet());
+        List<Integer> rows = new ArrayList<>();
+        try (BlockingLog log = new BlockingLog(topics);
+                CheckpointStore store = CheckpointStore.attach(url)) {
+            layout.tableLogs()
+                    .forEach(tables -> log.read(
+                            tables,
+                            0,
+                            log.end(tables),
+                            record -> rows.add(Arrays.hashCode(record.value().toArray()))));
+            new StoredLogbook(store)
+                    .writeNow(new Logbook.Restored(
+                            handover.landmarks().stream()
+                                    .filter(seen ->
+                                            taken.contains(seen.partition().topic()))
+                                    .toList(),
+                            rows));
         }
     }
 
@@ -223,6 +266,7 @@ public final class JobRestore implements AutoCloseable {
         new TopicSetup(topics).grow(handover.takenBy(layout));
         Map<String, TopicIdentity> created = JobCreation.createTopics(config, layout, topics, progress);
         new SharedTables(topics, layout).restore(savepoint, progress);
+        noteStart(layout, handover, topics, storeOf(config));
         SavepointSchedule schedule = scheduleAfter(old, progress);
         JobSpec spec = layout.spec()
                 .withOthersTopics(othersTopics)
@@ -275,7 +319,7 @@ public final class JobRestore implements AutoCloseable {
         return ends;
     }
 
-    private static String storeOf(Config config) {
+    static String storeOf(Config config) {
         return config.find(Setting.STORE_ROUTE).map(config::locate).orElseGet(config::store);
     }
 

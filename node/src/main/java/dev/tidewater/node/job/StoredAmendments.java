@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record StoredAmendments(CheckpointStore store) {
     private static final String FOLDER = "amendments";
     private static final String MIGRATION = "migration.1";
+    private static final String RESTORED = "restored.1";
     private static final String TOPICS = "topics-";
 
     record Migrated(Migration migration, @Nullable Conversion conversion, String fingerprint) {
@@ -42,6 +43,14 @@ public record StoredAmendments(CheckpointStore store) {
 
     Optional<Migrated> findMigration() throws IOException {
         return PackedJson.find(store, FOLDER, MIGRATION, Migrated.class);
+    }
+
+    void keepRestored(RestoredRecord.Copy copy) throws IOException {
+        PackedJson.put(store, FOLDER, RESTORED, copy);
+    }
+
+    Optional<RestoredRecord.Copy> findRestored() throws IOException {
+        return PackedJson.find(store, FOLDER, RESTORED, RestoredRecord.Copy.class);
     }
 
     void keepSuccessor(JobSpec spec) throws IOException {

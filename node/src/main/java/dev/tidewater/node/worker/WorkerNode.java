@@ -57,7 +57,7 @@ public final class WorkerNode {
         config.find(Setting.HEALTH_PORT)
                 .ifPresent(port ->
                         HealthServer.start(new InetSocketAddress(config.get(Setting.LISTEN), port), this::isReady));
-        new RecordWatch(cluster, this::heed).start();
+        new RecordWatch(cluster, this::heed, _ -> {}).start();
     }
 
     private static List<JobRecord> layoutsOf(JobRecord job) {

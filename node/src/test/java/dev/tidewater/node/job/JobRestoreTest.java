@@ -254,7 +254,6 @@ class JobRestoreTest {
 
         append("heir.ledger.2", "heir-out");
         heir.amend(kafka, _ -> old); // Kafka loses the record of the restore.
-        assertThatThrownBy(() -> JobCreation.ensure(next, _ -> {})).hasMessageContaining("its store was");
         assertThatThrownBy(() -> JobCreation.ensure(config, _ -> {})).hasMessageContaining("heir.ledger");
         assertThatThrownBy(() -> restore(
                         last,
@@ -286,6 +285,22 @@ class JobRestoreTest {
     }
 
     /// A resize leaves a job in the same shape as the first restore does.
+    @Test
+    void aRestoreThatKafkaHasLostIsRegainedFromTheStore() throws IOException {
+        Config config = config("undone", "List");
+        JobRecord first = JobCreation.ensure(config, _ -> {});
+        String url = save(config, first, "undone-last", 0L, 0);
+        Map<String, String> store = Map.of("store", dir.resolve("undone-2").toString());
+        JobRecord second = restore(url, config, store);
+
+        var _ = second.amend(kafka, _ -> first);
+        assertThat(JobCreation.ensure(config.with(store), _ -> {})).isEqualTo(second);
+
+        var _ = second.amend(kafka, _ -> first);
+        assertThat(restore(url, config, store)).isEqualTo(second);
+        assertThat(JobRecord.read(kafka, "undone")).contains(second);
+    }
+
     @Test
     void aJobWhoseSourceHasGrownCanBeStarted() throws IOException {
         Config config = config("grown", "List");

@@ -4,6 +4,7 @@ import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
+import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.logbook.PointId;
 import dev.tidewater.core.logbook.RestorePoint;
@@ -18,6 +19,7 @@ import dev.tidewater.core.state.CheckpointId;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /// The job's start, as a place to go back to.
@@ -46,6 +48,25 @@ final class JobStart {
             return Optional.empty();
         }
         return Optional.of(pointOf(layout, lanes, List.of()));
+    }
+
+    /// A restored job's first state, under the landmarks of its savepoint. It is empty if the table log no longer
+    /// begins with the savepoint's rows.
+    static Optional<RestorePoint> ofRestored(Logbook logbook, Damage damage, List<Lane> lanes, Remains remains) {
+        Layout layout = damage.layout();
+        Logbook.Restored start = logbook.restored();
+        if (start == null || !layout.tableLogs().stream().allMatch(log -> beginsWith(log, start.rows(), remains))) {
+            return Optional.empty();
+        }
+        return Optional.of(pointOf(layout, lanes, start.landmarks()));
+    }
+
+    private static boolean beginsWith(Partition log, List<Integer> rows, Remains remains) {
+        return remains.firstFrom(log, 0) == 0
+                && IntStream.range(0, rows.size())
+                        .allMatch(offset -> remains.first(log, offset, new FirstRecord.Any())
+                                        .valuePrint()
+                                == rows.get(offset));
     }
 
     /// A resized job's first state, as if it had been sealed at the takeover. It is empty if the losses may reach what

@@ -84,6 +84,7 @@ final class Resumption {
         List<RestorePoint> usable = Stream.concat(
                         lookout.points().candidatesAfter(damage.losses()).stream(),
                         JobStart.ofResized(damage, lookout.lanes())
+                                .or(() -> JobStart.ofRestored(logbook, damage, lookout.lanes(), remains))
                                 .filter(start -> logbook.descendsFrom(start.id()))
                                 .stream())
                 .filter(each -> lookout.points().hasFirstSeal(each) || !lacksRejectionsSince(each))

@@ -1,0 +1,62 @@
+package dev.tidewater.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.core.coordinator.losses.Recovery;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.logbook.Outcome;
+import dev.tidewater.testing.KnownBug;
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/// Kafka goes back to before a restored job's first restore point.
+@Tag("slow")
+class RestoreLossTest {
+    @ParameterizedTest
+    @EnumSource(names = {"SOURCE", "BRIDGED", "ALL"})
+    void theJobGoesBackToItsFirstState(ResizeLossScene.Part part) throws IOException {
+        try (ResizeLossScene scene = new ResizeLossScene(2, 1_000)) {
+            Map<Partition, Long> backup = scene.replace();
+            scene.passMs(8_000);
+            assertThat(scene.lose(part, backup)).isTrue();
+
+            assertThat(scene.accept(Recovery.GO_BACK)).isEmpty();
+            assertThat(scene.outcome().pointMs()).isEqualTo(Outcome.JOBS_START);
+            scene.demandRight();
+        }
+    }
+
+    @Test
+    @KnownBug(id = "witness-5", failsWith = "no restore point from before the loss")
+    void theJobGoesBackPastItsSavepoint() throws IOException {
+        try (ResizeLossScene scene = new ResizeLossScene(2, 1_000)) {
+            loseSavedInput(scene);
+
+            assertThat(scene.accept(Recovery.GO_BACK)).isEmpty();
+            scene.demandRight();
+        }
+    }
+
+    private static void loseSavedInput(ResizeLossScene scene) throws IOException {
+        Map<Partition, Long> backup = scene.backUp();
+        scene.replace();
+        scene.passMs(8_000);
+        assertThat(scene.lose(ResizeLossScene.Part.ALL, backup)).isTrue();
+    }
+
+    @Test
+    void aFirstStateThatHoldsLostInputIsRefused() throws IOException {
+        try (ResizeLossScene scene = new ResizeLossScene(2, 1_000)) {
+            loseSavedInput(scene);
+
+            assertThat(scene.accept(Recovery.GO_BACK))
+                    .hasValueSatisfying(why -> assertThat(why).contains("--keep-state"));
+            scene.keepAtAnyCost();
+            scene.demandRight();
+        }
+    }
+}
