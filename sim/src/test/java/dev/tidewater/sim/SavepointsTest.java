@@ -202,6 +202,15 @@ class SavepointsTest {
         }
     }
 
+    /// In this run, a follower cuts a bin whose checkpoint is past the time of the first final savepoint.
+    @Test
+    void aJobStopsOnlyWhereItCanBeCutAgain() {
+        Simulation run = new Simulation(Scenario.drawForOwnTime(2083), null).withSavepoints();
+        var _ = run.run();
+
+        assertThat(run.savedItems()).isPositive();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {17, 34, 1020, 1904, 2125})
     void savepointsEqualTheReferenceUnderFaults(long seed) {

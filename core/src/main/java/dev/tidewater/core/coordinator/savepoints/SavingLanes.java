@@ -251,6 +251,11 @@ final class SavingLanes {
                     || place.version().rulesIn(layout.spec()) < Rules.FIFTH) {
                 return Optional.of("an upgrade had not begun in all lanes at that time");
             }
+            if (attempt.order().stops()
+                    && !savingOf(lane).isRepeat()
+                    && hasCheckpointFrom(lane, attempt.order().timeMs())) {
+                return Optional.of("lane " + lane.id() + " had passed that time when it heard of it");
+            }
             SavepointBook.Bridged bridged = attempt.bridged().get(lane.id().stage());
             if (bridged != null
                     && place.readOffset() < bridged.ends().get(lane.id().index())) {
@@ -258,6 +263,12 @@ final class SavingLanes {
             }
         }
         return Optional.empty();
+    }
+
+    /// A follower may have cut such a bin all the same, but a stopped job could never cut it again.
+    private static boolean hasCheckpointFrom(Lane lane, long timeMs) {
+        return lane.ledger().groups().stream()
+                .anyMatch(group -> group.status().current().latestMs() >= timeMs);
     }
 
     /// Null unless every bin has been exported.
