@@ -1,5 +1,6 @@
 package dev.tidewater.testkit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +11,7 @@ import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Params;
 import dev.tidewater.api.TableTime;
+import dev.tidewater.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -127,5 +129,35 @@ class KeyedTableTest {
         tester.advanceTo(10_000);
 
         assertThat(output(tester, "all")).containsExactly("trip south");
+    }
+
+    @Test
+    @KnownBug(id = "wire-7", failsWith = "trip north")
+    void soDoesOneAfterAClockThatIsFarAhead() {
+        JobTester tester = tester(TableTime.loadedFirst());
+        tester.advanceTo(5_000);
+        tester.send("fleets", "van", "north", 25_000);
+        tester.send("fleets", "van", "south", 5_000);
+
+        assertThat(answersAMinuteIn(tester)).containsExactly("trip south");
+    }
+
+    @Test
+    @KnownBug(id = "tables-2", failsWith = "trip north")
+    void noEventGetsARowThatAnUnreadableChangeHasReplaced() {
+        JobTester tester = tester(TableTime.loadedFirst());
+        tester.send("fleets", "van", "north");
+        tester.advanceTo(5_000);
+        tester.sendBytes("fleets", "van".getBytes(UTF_8), new byte[] {(byte) 0xff});
+
+        assertThat(answersAMinuteIn(tester)).doesNotContain("trip north");
+    }
+
+    private static List<String> answersAMinuteIn(JobTester tester) {
+        tester.advanceTo(60_000);
+        tester.send("trips", "van", "trip");
+        tester.advanceTo(61_000);
+        var _ = tester.rejects();
+        return output(tester, "all");
     }
 }
