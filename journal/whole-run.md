@@ -32,4 +32,5 @@ The seeds begin at 1,000,000,000, so that no earlier seed draws anything else. A
 ## What it found
 
 It found [whole-1](bugs/whole-1.md), [whole-2](bugs/whole-2.md) and [whole-3](bugs/whole-3.md), and it met leads-13.
-Their triggers were then taken out of the draw, so that a failing seed means a new bug. Each is an event of its own, which belongs in `Event.DRAWN` once its bug is fixed.
+Their triggers were then taken out of the draw, so that they hide no new bug. Each is an event of its own, which belongs in `Event.DRAWN` once its bug is fixed.
+Seeds still draw the trigger of [whole-4](bugs/whole-4.md), which it found next.

@@ -45,6 +45,15 @@ class WholeRunTest {
         runCalmly(Event.LOSS_OF_COPIES_AFTER_STOP);
     }
 
+    /// In this run, a worker's clock falls days behind just after an acceptance has replaced its writer.
+    @Test
+    @KnownBug(id = "whole-4", failsWith = "shipped has")
+    void aNewWriterWithASlowClockRejectsNoPromptRecord() {
+        List<Event> events =
+                List.of(Event.LOSS, Event.UPGRADE, Event.SKIP, Event.LOSS, Event.LOSS_IN_RESIZE, Event.WRONG_CLOCK);
+        new WholeRun(WholeRun.FIRST_SEED + 29, events, null).run();
+    }
+
     /// This seed has one lane and no faults.
     private static void runCalmly(Event... events) {
         new WholeRun(WholeRun.FIRST_SEED + 13, List.of(events), null).run();
