@@ -20,7 +20,7 @@ public enum Event {
     /// The loss comes during a final savepoint. The operator takes another, and restores that.
     LOSS_IN_RESTORE,
 
-    // No seed draws the others, since each shows an open bug.
+    // No seed draws the others. Each is the trigger of one bug, for its test.
 
     /// The job's own partitions are stamped four seconds ahead, which is too little to be outvoted.
     SLIGHTLY_FAST_CLOCK,
