@@ -1,5 +1,7 @@
 package dev.tidewater.core.logbook;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidewater.core.ledger.Footing;
@@ -32,12 +34,38 @@ public final class Logbook {
         String name();
     }
 
-    /// Landmarks, and what it takes to go on if a ledger loses its own. Each page replaces the one before.
+    /// Landmarks, and what it takes to go on if a ledger loses its own.
+    ///
+    /// No page replaces another, since its writer may have been deposed, or its write may land late.
     public sealed interface Page extends Entry {
+        /// What all pages about the same logs have at the start of their names.
+        String subject();
+
+        /// Null before format 6, when each subject had one file.
+        @Nullable
+        Edition edition();
+
+        Page as(@Nullable Edition other);
+
+        default Edition editionOrFirst() {
+            return requireNonNullElse(edition(), new Edition(0, 0));
+        }
+
+        @Override
+        default String name() {
+            Edition own = edition();
+            return own == null
+                    ? subject()
+                    : "%s.%d-%d-%d".formatted(subject(), acceptances(), own.term(), own.sequence());
+        }
+
         int acceptances();
 
         List<Sighting> sightings();
     }
+
+    /// Tells apart the pages of one subject, by their leader's term and a number that rises within that.
+    public record Edition(long term, long sequence) {}
 
     /// A lane's partitions and its ledger. The store keeps the checkpoints of `footing` until there is a newer page.
     ///
@@ -49,25 +77,19 @@ public final class Logbook {
             List<Sighting> sightings,
             @Nullable Landmark ledger,
             Footing footing,
-            List<Long> holders)
+            List<Long> holders,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Edition edition)
             implements Page {
         @Override
-        public String name() {
+        public String subject() {
             return nameOf(lane);
         }
 
-        /// Adds the landmarks that lie beyond all of its own in their partitions, unless an acceptance came between.
-        public LanePage withLaterSightingsOf(LanePage other) {
-            if (other.acceptances != acceptances) {
-                return this;
-            }
-            Stream<Sighting> later = other.sightings.stream()
-                    .filter(theirs -> sightings.stream()
-                            .noneMatch(own -> own.partition().equals(theirs.partition())
-                                    && own.landmark().offset()
-                                            >= theirs.landmark().offset()));
-            return new LanePage(
-                    lane, acceptances, Stream.concat(sightings.stream(), later).toList(), ledger, footing, holders);
+        @Override
+        public Page as(@Nullable Edition other) {
+            return new LanePage(lane, acceptances, sightings, ledger, footing, holders, other);
         }
 
         private static String nameOf(LaneId lane) {
@@ -76,11 +98,27 @@ public final class Logbook {
     }
 
     /// The cluster's ledger. Of all that it holds, only the job's versions bear on results.
-    public record ClusterPage(int acceptances, List<Sighting> sightings, List<JobVersion> upgrades) implements Page {
+    public record ClusterPage(
+            int acceptances,
+            List<Sighting> sightings,
+            List<JobVersion> upgrades,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Edition edition)
+            implements Page {
         public static final String NAME = "cluster";
 
+        public ClusterPage(int acceptances, List<Sighting> sightings, List<JobVersion> upgrades) {
+            this(acceptances, sightings, upgrades, null);
+        }
+
         @Override
-        public String name() {
+        public Page as(@Nullable Edition other) {
+            return new ClusterPage(acceptances, sightings, upgrades, other);
+        }
+
+        @Override
+        public String subject() {
             return NAME;
         }
     }
@@ -222,7 +260,7 @@ public final class Logbook {
         }
     }
 
-    private final Map<String, Page> pages = new TreeMap<>();
+    private final Pages pages = new Pages(List.of());
     private final SortedMap<Integer, Accepted> accepted = new TreeMap<>();
     private final List<Found> open = new ArrayList<>();
     private @Nullable Begun begun;
@@ -254,7 +292,7 @@ public final class Logbook {
 
     public void add(Entry entry) {
         switch (entry) {
-            case Page page -> pages.put(page.name(), page);
+            case Page page -> pages.add(page);
             case Sealed _ -> {}
             case Restored start -> restored = start;
             case Numbered(int incarnation) -> lastIncarnation = Math.max(lastIncarnation, incarnation);
@@ -410,28 +448,24 @@ public final class Logbook {
 
     /// The pages' landmarks that the logs ought to hold.
     public List<Sighting> expected() {
-        return pages.values().stream()
+        return pages.inForce()
                 .flatMap(page -> page.sightings().stream().filter(seen -> isNews(seen.partition(), page.acceptances())))
                 .distinct()
                 .toList();
     }
 
     public @Nullable LanePage page(LaneId lane) {
-        return pages.get(LanePage.nameOf(lane)) instanceof LanePage page ? page : null;
+        return pages.newest(LanePage.nameOf(lane)) instanceof LanePage page ? page : null;
     }
 
     /// The job's later versions, oldest first, as this layout's ledger or an undone successor's last showed them.
     public List<JobVersion> upgrades() {
-        List<JobVersion> own = pages.get(ClusterPage.NAME) instanceof ClusterPage page ? page.upgrades() : List.of();
+        List<JobVersion> own = pages.newest(ClusterPage.NAME) instanceof ClusterPage page ? page.upgrades() : List.of();
         Undone last = undone();
         return last != null && last.upgrades().size() > own.size() ? last.upgrades() : own;
     }
 
-    public @Nullable Page clusterPage() {
-        return pages.get(ClusterPage.NAME);
-    }
-
-    public boolean has(Page page) {
-        return page.equals(pages.get(page.name()));
+    public Pages pages() {
+        return pages;
     }
 }

@@ -17,6 +17,9 @@ public interface LogbookStore {
     /// The same for one entry.
     CompletableFuture<Optional<Logbook.Entry>> read(String name);
 
+    /// The same for the pages about one [Logbook.Page#subject].
+    CompletableFuture<List<Logbook.Entry>> readPages(String subject);
+
     /// Completes when the entry is durable. It replaces any other of its [Logbook.Entry#name].
     CompletableFuture<?> write(Logbook.Entry entry);
 

@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -10,6 +11,7 @@ import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Loss;
 import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.LaneId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -35,14 +37,34 @@ class ChangeOfLeaderTest {
     @Test
     void aLeaderKeepsTheLaterLandmarksThatAnotherHasPutInItsPage() {
         Logbook.LanePage own = page();
-        var _ = rig.logbook.write(
-                new Logbook.LanePage(own.lane(), 0, List.of(seen), own.ledger(), own.footing(), own.holders()));
+        var _ = rig.logbook.write(new Logbook.LanePage(
+                own.lane(),
+                0,
+                List.of(seen),
+                own.ledger(),
+                own.footing(),
+                own.holders(),
+                new Logbook.Edition(own.editionOrFirst().term() + 1, 1)));
         rig.startWriter("w2");
         List.of("w0", "w1").forEach(rig::kill);
         rig.run(10_000);
 
-        assertThat(page().holders()).isNotEqualTo(own.holders());
-        assertThat(page().sightings()).containsExactly(seen);
+        Logbook stored = new Logbook(rig.logbook.read().join());
+        assertThat(stored.pages().about(own.subject()))
+                .anyMatch(each -> !((Logbook.LanePage) each).holders().equals(own.holders()));
+        assertThat(stored.expected()).containsExactly(seen);
+    }
+
+    @Test
+    void aPageThatLandsLateReplacesNothing() {
+        Logbook.LanePage late = page();
+        rig.startWriter("w2");
+        List.of("w0", "w1").forEach(rig::kill);
+        rig.run(10_000);
+        Logbook.LanePage newest = page();
+        var _ = rig.logbook.write(late);
+
+        assertThat(page()).isEqualTo(newest).isNotEqualTo(late);
     }
 
     @Test
@@ -60,6 +82,6 @@ class ChangeOfLeaderTest {
     }
 
     private Logbook.LanePage page() {
-        return (Logbook.LanePage) rig.logbook.read("lane-0-1").join().orElseThrow();
+        return requireNonNull(new Logbook(rig.logbook.read().join()).page(new LaneId(0, 1)));
     }
 }

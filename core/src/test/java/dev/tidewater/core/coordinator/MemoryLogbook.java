@@ -36,6 +36,14 @@ final class MemoryLogbook implements LogbookStore {
     }
 
     @Override
+    public CompletableFuture<List<Logbook.Entry>> readPages(String subject) {
+        return read().thenApply(all -> all.stream()
+                .filter(entry ->
+                        entry instanceof Logbook.Page page && page.subject().equals(subject))
+                .toList());
+    }
+
+    @Override
     public CompletableFuture<Boolean> hasFiles(RestorePoint point) {
         return CompletableFuture.completedFuture(true);
     }

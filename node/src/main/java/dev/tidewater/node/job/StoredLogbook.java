@@ -1,8 +1,11 @@
 package dev.tidewater.node.job;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.LogbookStore;
+import dev.tidewater.core.logbook.Pages;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.node.Retries;
@@ -11,10 +14,14 @@ import dev.tidewater.state.store.CheckpointStore;
 import dev.tidewater.state.upkeep.Sweeper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
@@ -55,15 +62,48 @@ public final class StoredLogbook implements LogbookStore {
     ///
     /// @throws UncheckedIOException if the store is away
     public List<Logbook.Entry> readNow() {
+        return readNow(_ -> true);
+    }
+
+    private List<Logbook.Entry> readNow(Predicate<String> subjects) {
         try {
-            return store.list(FOLDER).stream()
-                    .filter(name -> name.endsWith(SUFFIX))
-                    .gather(Gatherers.mapConcurrent(READS_AT_ONCE, this::readEntry))
-                    .flatMap(Optional::stream)
-                    .toList();
+            return readAll(store, FOLDER, subjects);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /// A page may be deleted after it was listed. It then has a successor, for which this lists again.
+    private static List<Logbook.Entry> readAll(CheckpointStore store, String folder, Predicate<String> subjects)
+            throws IOException {
+        List<Logbook.Entry> entries = new ArrayList<>();
+        Set<String> tried = new HashSet<>();
+        Set<String> lacking = new HashSet<>();
+        do {
+            Predicate<String> wanted = lacking.isEmpty() ? subjects : Set.copyOf(lacking)::contains;
+            List<String> names = store.list(folder).stream()
+                    .filter(name -> name.endsWith(SUFFIX) && wanted.test(subjectOf(name)) && !tried.contains(name))
+                    .toList();
+            tried.addAll(names);
+            lacking.clear();
+            List<Optional<Logbook.Entry>> found;
+            try {
+                found = names.stream()
+                        .gather(Gatherers.mapConcurrent(READS_AT_ONCE, (String name) -> readEntry(store, folder, name)))
+                        .toList();
+            } catch (UncheckedIOException e) {
+                throw requireNonNull(e.getCause());
+            }
+            for (int i = 0; i < names.size(); i++) {
+                String subject = subjectOf(names.get(i));
+                found.get(i).ifPresentOrElse(entries::add, () -> lacking.add(subject));
+            }
+        } while (!lacking.isEmpty());
+        return entries;
+    }
+
+    private static String subjectOf(String file) {
+        return file.substring(0, file.indexOf('.'));
     }
 
     /// This layout's last stop, even if that has been undone. It is as [#readNow].
@@ -82,14 +122,20 @@ public final class StoredLogbook implements LogbookStore {
 
     /// The landmarks of the cluster's ledger in a layout's logbook. There are none before a leader has run.
     static List<Sighting> tokenIn(CheckpointStore whole, String layoutSuffix) throws IOException {
-        return PackedJson.find(whole, FOLDER + layoutSuffix, Logbook.ClusterPage.NAME + SUFFIX, Logbook.Entry.class)
-                .map(page -> ((Logbook.Page) page).sightings())
-                .orElse(List.of());
+        return new Pages(readAll(whole, FOLDER + layoutSuffix, Logbook.ClusterPage.NAME::equals))
+                .inForce()
+                .flatMap(page -> page.sightings().stream())
+                .distinct()
+                .toList();
     }
 
     private Optional<Logbook.Entry> readEntry(String name) {
+        return readEntry(store, FOLDER, name);
+    }
+
+    private static Optional<Logbook.Entry> readEntry(CheckpointStore store, String folder, String name) {
         try {
-            return PackedJson.find(store, FOLDER, name, Logbook.Entry.class);
+            return PackedJson.find(store, folder, name, Logbook.Entry.class);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -120,6 +166,11 @@ public final class StoredLogbook implements LogbookStore {
                 throw new UncheckedIOException(e);
             }
         });
+    }
+
+    @Override
+    public CompletableFuture<List<Logbook.Entry>> readPages(String subject) {
+        return persist(() -> readNow(subject::equals));
     }
 
     @Override

@@ -100,6 +100,17 @@ public final class SimLogbook {
             }
 
             @Override
+            public CompletableFuture<List<Logbook.Entry>> readPages(String subject) {
+                return call(
+                        actor,
+                        () -> files.entrySet().stream()
+                                .filter(file -> (file.getKey() + ".").startsWith(subject + "."))
+                                .map(file -> Json.read(file.getValue(), Logbook.Entry.class))
+                                .toList(),
+                        new CompletableFuture<>());
+            }
+
+            @Override
             public CompletableFuture<Boolean> hasFiles(RestorePoint point) {
                 return call(
                         actor,

@@ -9,11 +9,13 @@ import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.logbook.Pages;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,59 +23,21 @@ import org.jspecify.annotations.Nullable;
 /// Writes the logbook's pages. Whatever a ledger may lose, the store then has both checkpoints to go on from and the
 /// list of them.
 ///
-/// A leader may have been deposed without knowing it, as when it wakes from a pause while Kafka is away. So it reads a
-/// lane's page first, and keeps any later landmarks that a successor has put there.
+/// A leader may have been deposed without knowing it, so each page is a new file. It deletes only pages that it has
+/// read or written, whose landmarks it has therefore checked or kept.
 final class LogbookPages {
-    /// A page that cannot be read within this time is replaced all the same, since it may be damaged.
-    private static final long READ_PATIENCE_MS = 1_000;
-
-    private final class Writing {
-        final Logbook.Page page;
-        final Runnable then;
-        final CompletableFuture<Optional<Logbook.Entry>> stored;
-        final long giveUpMs = context.clock().nowMs() + READ_PATIENCE_MS;
-
-        @Nullable
-        CompletableFuture<?> written;
-
-        Writing(Logbook.Page page, boolean isNeeded, Runnable then) {
-            this.page = page;
-            this.then = then;
-            this.stored = isNeeded && page instanceof Logbook.LanePage
-                    ? context.logbook().read(page.name())
-                    : CompletableFuture.completedFuture(Optional.empty());
-            this.written = isNeeded ? null : stored;
-        }
-
-        /// Returns whether the page is durable.
-        boolean advance() {
-            if (written == null && (stored.isDone() || context.clock().nowMs() >= giveUpMs)) {
-                stored.complete(Optional.empty());
-                written = context.logbook()
-                        .write(
-                                page instanceof Logbook.LanePage own
-                                                && stored.join().orElse(null) instanceof Logbook.LanePage other
-                                        ? own.withLaterSightingsOf(other)
-                                        : page);
-            }
-            return written != null && written.isDone();
-        }
-
-        void cancel() {
-            stored.cancel(false);
-            if (written != null) {
-                written.cancel(false);
-            }
-        }
-    }
+    private record Writing(Logbook.Page page, CompletableFuture<?> written, Runnable then) {}
 
     private final CoordinatorContext context;
     private final Logbook logbook;
     private final Map<String, Writing> writing = new LinkedHashMap<>();
+    private final List<CompletableFuture<?>> deleting = new ArrayList<>();
+    private final long term;
 
     LogbookPages(CoordinatorContext context, Logbook logbook) {
         this.context = context;
         this.logbook = logbook;
+        this.term = context.ledger().state().leader().term();
     }
 
     void write(Lane lane, List<Sighting> held) {
@@ -86,7 +50,8 @@ final class LogbookPages {
                         withLedger(held, context.layout().ledger(id), lane.landmark()),
                         lane.landmark(),
                         footing,
-                        lane.holders().stream().map(Member::id).toList()),
+                        lane.holders().stream().map(Member::id).toList(),
+                        null),
                 false,
                 () -> context.logbookCheckpoints().onDurable(id, footing));
         if (isTaken) {
@@ -112,23 +77,53 @@ final class LogbookPages {
                 .toList();
     }
 
-    /// Returns false, and skips the page, while the one before is on its way. That could otherwise land later.
-    private boolean write(Logbook.Page page, boolean evenIfSame, Runnable then) {
-        if (writing.containsKey(page.name())) {
+    /// Returns false, and skips the page, while the one before is on its way.
+    private boolean write(Logbook.Page content, boolean evenIfSame, Runnable then) {
+        if (writing.containsKey(content.subject())) {
             return false;
         }
-        Writing begun = new Writing(page, evenIfSame || !logbook.has(page), then);
-        var _ = begun.advance();
-        writing.put(page.name(), begun);
+        Logbook.Page newest = logbook.pages().newest(content.subject());
+        if (!evenIfSame && newest != null && newest.as(null).equals(content)) {
+            writing.put(content.subject(), new Writing(newest, CompletableFuture.allOf(), then));
+        } else {
+            Logbook.Page page = context.ledger().state().format() < Formats.SIXTH
+                    ? content
+                    : content.as(nextEdition(content.subject()));
+            writing.put(content.subject(), new Writing(page, context.logbook().write(page), () -> {
+                deleteBefore(page);
+                then.run();
+            }));
+        }
         return true;
     }
 
+    private Logbook.Edition nextEdition(String subject) {
+        return new Logbook.Edition(
+                term,
+                1
+                        + logbook.pages().about(subject).stream()
+                                .mapToLong(page -> page.editionOrFirst().sequence())
+                                .reduce(0, Math::max));
+    }
+
+    /// It spares the last of them, so that a listing which is under way finds at least one.
+    private void deleteBefore(Logbook.Page durable) {
+        logbook.pages().about(durable.subject()).reversed().stream()
+                .filter(old -> !old.equals(durable) && Pages.BY_LEADER.compare(old, durable) <= 0)
+                .skip(1)
+                .forEach(old -> {
+                    logbook.pages().remove(old);
+                    deleting.add(context.logbook().delete(old));
+                });
+    }
+
     void advance() {
+        deleting.removeIf(CompletableFuture::isDone);
         writing.values().removeIf(each -> {
-            boolean isDone = each.advance();
+            boolean isDone = each.written().isDone();
             if (isDone) {
-                logbook.add(each.page);
-                each.then.run();
+                logbook.add(each.page());
+                each.then().run();
             }
             return isDone;
         });
@@ -139,6 +134,7 @@ final class LogbookPages {
     }
 
     void close() {
-        writing.values().forEach(Writing::cancel);
+        writing.values().forEach(each -> each.written().cancel(false));
+        deleting.forEach(each -> each.cancel(false));
     }
 }

@@ -5,17 +5,17 @@ import dev.tidewater.core.coordinator.cluster.ClusterRecord;
 import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.logbook.Pages;
 import dev.tidewater.core.model.Formats;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ObjIntConsumer;
-import org.jspecify.annotations.Nullable;
 
 /// Tells whether the store is this cluster's. A copy of the job's Kafka is the same job with other logs, and would
 /// put its own state in the place of the original's.
 ///
-/// The store's token is the landmark of the cluster's ledger on the logbook's page. The store is held by the
+/// The store's token is the landmark of the cluster's ledger on the logbook's pages. The store is held by the
 /// cluster whose ledger has that batch. Each round reads the token again, and then appends a record for the next
 /// one, so a copy is shut out as soon as the original has run for a round.
 final class StoreHold {
@@ -33,9 +33,10 @@ final class StoreHold {
 
     private record Resting(long untilMs) implements Phase {}
 
-    private record Reading(CompletableFuture<Optional<Logbook.Entry>> page) implements Phase {}
+    private record Reading(CompletableFuture<List<Logbook.Entry>> pages) implements Phase {}
 
-    private record Checking(Logbook.Page page, List<CompletableFuture<Boolean>> areLost) implements Phase {}
+    private record Checking(int acceptances, List<Sighting> token, List<CompletableFuture<Boolean>> areLost)
+            implements Phase {}
 
     private record Renewing() implements Phase {}
 
@@ -52,7 +53,7 @@ final class StoreHold {
         this.context = context;
         this.logbook = logbook;
         this.onLoss = onLoss;
-        this.phase = check(logbook.clusterPage());
+        this.phase = check(logbook.pages());
     }
 
     Holder holder() {
@@ -70,12 +71,12 @@ final class StoreHold {
         phase = switch (phase) {
             case Resting(long untilMs)
             when isLedgerSound && context.clock().nowMs() >= untilMs ->
-                new Reading(context.logbook().read(Logbook.ClusterPage.NAME));
-            case Reading(var page) when page.isDone() -> check(page.join().orElse(null));
-            case Checking(var _, var areLost)
+                new Reading(context.logbook().readPages(Logbook.ClusterPage.NAME));
+            case Reading(var pages) when pages.isDone() -> check(new Pages(pages.join()));
+            case Checking(var _, var _, var areLost)
             when areLost.stream().anyMatch(CompletableFuture::isCompletedExceptionally) -> rest();
-            case Checking(var page, var areLost)
-            when areLost.stream().allMatch(CompletableFuture::isDone) -> conclude(page, areLost);
+            case Checking(int acceptances, var token, var areLost)
+            when areLost.stream().allMatch(CompletableFuture::isDone) -> conclude(acceptances, token, areLost);
             case Renewing _
             when !context.ledger().hasUnread(ClusterRecord.StoreHeld.class) -> {
                 writeToken.run();
@@ -85,24 +86,29 @@ final class StoreHold {
         };
     }
 
-    private Phase check(Logbook.@Nullable Entry stored) {
-        return stored instanceof Logbook.Page page
-                        && !logbook.isAccepted(context.layout().clusterLedger(), page.acceptances())
-                ? new Checking(
-                        page,
-                        page.sightings().stream()
-                                .map(context.log().landmarks()::isLost)
-                                .toList())
-                : renew();
+    private Phase check(Pages stored) {
+        Logbook.Page newest = stored.newest(Logbook.ClusterPage.NAME);
+        if (newest == null || logbook.isAccepted(context.layout().clusterLedger(), newest.acceptances())) {
+            return renew();
+        }
+        List<Sighting> token = stored.inForce()
+                .filter(Logbook.ClusterPage.class::isInstance)
+                .flatMap(page -> page.sightings().stream())
+                .distinct()
+                .toList();
+        return new Checking(
+                newest.acceptances(),
+                token,
+                token.stream().map(context.log().landmarks()::isLost).toList());
     }
 
-    private Phase conclude(Logbook.Page page, List<CompletableFuture<Boolean>> areLost) {
+    private Phase conclude(int acceptances, List<Sighting> token, List<CompletableFuture<Boolean>> areLost) {
         int lost = areLost.stream().map(CompletableFuture::join).toList().indexOf(true);
         if (lost < 0) {
             return renew();
         }
         holder = Holder.ANOTHER;
-        onLoss.accept(page.sightings().get(lost), page.acceptances());
+        onLoss.accept(token.get(lost), acceptances);
         return rest();
     }
 
@@ -121,8 +127,8 @@ final class StoreHold {
     }
 
     void close() {
-        if (phase instanceof Reading(var page)) {
-            page.cancel(false);
+        if (phase instanceof Reading(var pages)) {
+            pages.cancel(false);
         }
     }
 
