@@ -15,5 +15,6 @@ It costs two small files in the store.
 
 - If the loss takes input from before the savepoint, the first state holds it, and only `--keep-state` goes on. Going back to the replaced job would need its store and its code, which the manual lets an operator delete. We did not build that.
 - If Kafka goes back past two restores, it shows a job that the store does not name, and nothing is regained.
+- The replaced job's own topics come back with Kafka's disk. The nodes do not delete them again, and nor does `delete`.
 
 `RestoreLossTest` and `JobRestoreTest.aRestoreThatKafkaHasLostIsRegainedFromTheStore` show the fixes.

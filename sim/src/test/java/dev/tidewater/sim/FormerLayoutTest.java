@@ -13,6 +13,7 @@ import dev.tidewater.sim.cluster.Resizer;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.fault.Archivist;
 import dev.tidewater.sim.invariant.Standing;
+import dev.tidewater.testing.KnownBug;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -23,8 +24,11 @@ import org.junit.jupiter.api.Test;
 class FormerLayoutTest {
     private static final int RETENTION_S = 60;
 
-    private final Scene scene =
-            new Scene(Setup.standard(2, 1).withRealState().withStandbys(0).withInputRetention(RETENTION_S * 1_000L));
+    private String zeros = "";
+    private final Scene scene = new Scene(
+            Setup.standard(2, 1).withRealState().withStandbys(0).withInputRetention(RETENTION_S * 1_000L),
+            1,
+            before -> zeros + Scene.count(before));
     private Cluster successor;
     private long sourceEnd;
 
@@ -67,6 +71,20 @@ class FormerLayoutTest {
         assertThat(scene.sink.records())
                 .map(record -> standing.of(scene.sink.name(), record.offset()) == Standing.Verdict.STANDS)
                 .containsExactly(true, false, false, true);
+    }
+
+    @Test
+    @KnownBug(id = "splice-4", failsWith = "no restore point from before the loss")
+    void aReplayThatDiffersRightAfterTheTakeoverGoesBackToIt() {
+        scene.await(() -> scene.output().size() == 3);
+        successor.workers().forEach(Node::kill);
+        zeros = "0";
+        successor.workers().forEach(Node::start);
+        scene.pass(20);
+
+        var answer = requireNonNull(successor.leader()).acceptLosses(Recovery.GO_BACK);
+        scene.await(answer::isDone);
+        assertThat(answer.exceptionNow()).hasMessageContaining("going back to its layout");
     }
 
     @Test

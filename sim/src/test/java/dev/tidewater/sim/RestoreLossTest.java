@@ -41,6 +41,30 @@ class RestoreLossTest {
         }
     }
 
+    @Test
+    void addedPartitionsDoNotLeadToAFirstStateThatHoldsLostInput() throws IOException {
+        try (ResizeLossScene scene = new ResizeLossScene(2, 1_000)) {
+            loseSavedInput(scene);
+            scene.addPartitions();
+            scene.passMs(3_000);
+
+            assertThat(scene.accept(Recovery.GO_BACK))
+                    .hasValueSatisfying(why -> assertThat(why).contains("no restore point"));
+        }
+    }
+
+    @Test
+    @KnownBug(id = "lanes-2", failsWith = "cannot be kept")
+    void aGrownSourceHasAWayOnWithoutAnyPoint() throws IOException {
+        try (ResizeLossScene scene = new ResizeLossScene(2, 1_000)) {
+            loseSavedInput(scene);
+            scene.addPartitions();
+            scene.passMs(3_000);
+
+            scene.keepAtAnyCost();
+        }
+    }
+
     private static void loseSavedInput(ResizeLossScene scene) throws IOException {
         Map<Partition, Long> backup = scene.backUp();
         scene.replace();

@@ -49,6 +49,7 @@ import dev.tidewater.state.savepoint.SavepointManifest;
 import dev.tidewater.state.savepoint.SavepointWriter;
 import dev.tidewater.state.savepoint.ShareWriter;
 import dev.tidewater.state.store.CheckpointStore;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -299,6 +300,22 @@ class JobRestoreTest {
         var _ = second.amend(kafka, _ -> first);
         assertThat(restore(url, config, store)).isEqualTo(second);
         assertThat(JobRecord.read(kafka, "undone")).contains(second);
+    }
+
+    @Test
+    @KnownBug(id = "witness-5", failsWith = "was created otherwise")
+    void twoRestoresThatKafkaHasLostAreRegained() throws IOException {
+        Config config = config("twice", "List");
+        JobRecord first = JobCreation.ensure(config, _ -> {});
+        JobRecord job = first;
+        for (String name : List.of("twice-2", "twice-3")) {
+            String url = save(config, job, name + "-from", 0L, 0);
+            config = config.with(Map.of("store", dir.resolve(name).toString()));
+            job = restore(url, config, Map.of());
+        }
+
+        var _ = job.amend(kafka, _ -> first);
+        assertThat(JobCreation.ensure(config, _ -> {})).isEqualTo(job);
     }
 
     @Test

@@ -114,7 +114,7 @@ final class RestorePoints {
     List<RestorePoint> candidatesAfter(List<Sighting> losses) {
         Layout layout = context.layout();
         boolean reachesStart = losses.stream()
-                .anyMatch(lost -> lost.added()
+                .anyMatch(lost -> (lost.added() && layout.spec().restoration() == null)
                         || (lost.diverged() != null
                                 && lost.landmark().offset() <= layout.spec().startOffset(lost.partition())));
         return Stream.concat(
