@@ -1,0 +1,178 @@
+package dev.tidewater.sim;
+
+import static dev.tidewater.sim.Shop.TEXT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.BridgeTime;
+import dev.tidewater.core.coordinator.cluster.RefusedException;
+import dev.tidewater.core.coordinator.planning.Start;
+import dev.tidewater.core.coordinator.view.MoveView;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.plan.Step;
+import dev.tidewater.core.resize.ResizeRun;
+import dev.tidewater.core.resize.Sizes;
+import dev.tidewater.core.wire.OutputPosition;
+import dev.tidewater.sim.cluster.Cluster;
+import dev.tidewater.sim.cluster.Node;
+import dev.tidewater.sim.cluster.Resizer;
+import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.fault.Archivist;
+import dev.tidewater.sim.workload.Shapes;
+import dev.tidewater.sim.world.Scheduler;
+import dev.tidewater.testing.KnownBug;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/// Open bugs in moves, takeovers, resizes and upgrades.
+class OpenMoveBugsTest {
+    @Test
+    @KnownBug(id = "J-35", failsWith = "the time of the cut")
+    void aMoveCutsAtItsNamedTimeBehindABridgeWithMuchLateness() {
+        BridgeTime time = BridgeTime.ownTimestamps(Duration.ofSeconds(30), BridgeTime.Late.REJECT);
+        try (Shop shop = new Shop(1, flow -> flow.bridge("in", TEXT, TEXT, time))) {
+            shop.scheduler.every(Scheduler.SECOND, () -> shop.send(shop.kafka(), "in", "event"));
+            shop.pass(40);
+            String other = shop.leader().owners().getFirst().worker().equals("w1") ? "w2" : "w1";
+            long namedMs = shop.scheduler.wallMs() + 5_000;
+            var _ = shop.leader().move(0, BinSet.of(0), other, namedMs, Start.NOW);
+            shop.pass(60);
+
+            MoveView step = shop.leader().moves().getLast();
+            assertThat(step.state()).isEqualTo(Step.State.COMPLETED);
+            assertThat(step.cutMs()).as("the time of the cut").isEqualTo(namedMs);
+        }
+    }
+
+    @Test
+    @KnownBug(id = "K1-37", failsWith = "the tenures that sent one millisecond")
+    void aTakeoverLeavesEachMillisecondToOneOwner() {
+        try (Scene scene = new Scene(Setup.standard(1, 1))) {
+            scene.pass(10);
+            for (int event = 0; event < 5_000; event++) {
+                scene.send("key", "a");
+            }
+            scene.await(() -> scene.sink.end() > 0);
+            scene.cluster.workers().forEach(Node::kill);
+            scene.cluster.workers().forEach(Node::start);
+            scene.pass(30);
+
+            List<OutputPosition> sent = scene.sink.records().stream()
+                    .map(record -> record.payload().headers().get(OutputPosition.HEADER))
+                    .map(header -> OutputPosition.read(Slice.of(header)))
+                    .toList();
+            assertThat(sent.size()).isEqualTo(5_000);
+            assertThat(sent.stream()
+                            .filter(output -> output.timeMs() == sent.getFirst().timeMs())
+                            .map(OutputPosition::generation)
+                            .distinct())
+                    .as("the tenures that sent one millisecond")
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    @KnownBug(id = "page-8", failsWith = "the steps done by a plan that has not begun")
+    void aScheduledRebalanceGetsNoCreditForAnothersSteps() {
+        try (Scene scene = new Scene(Setup.standard(1, 1))) {
+            scene.pass(10);
+            scene.cluster.addWorker();
+            scene.pass(3);
+            var later =
+                    scene.leader().rebalance(Start.at(scene.world.scheduler().wallMs() + 86_400_000));
+            scene.await(later::isDone);
+            assertThat(later.join().stepsPending()).isPositive();
+            var now = scene.leader().rebalance(Start.NOW);
+            scene.await(now::isDone);
+            scene.pass(30);
+
+            assertThat(scene.leader().plan(now.join().id()).stepsCompleted()).isPositive();
+            assertThat(scene.leader().plan(later.join().id()).stepsCompleted())
+                    .as("the steps done by a plan that has not begun")
+                    .isZero();
+        }
+    }
+
+    @Test
+    @KnownBug(id = "J-23", failsWith = "the two layouts may differ")
+    void aResizeOutlastsAnInputThatBreaksTheJob() {
+        try (Scene scene = new Scene(Setup.standard(1, 1).withRealState(), 1, OpenMoveBugsTest::breakAtSecond)) {
+            List<Cluster> successors = new ArrayList<>();
+            Resizer resizer = new Resizer(scene.cluster, successors::add);
+            scene.world.scheduler().every(50 * Scheduler.MS, () -> Archivist.doChores(scene.cluster));
+            scene.pass(10);
+            scene.send("key", "a");
+            var _ = scene.leader().resizes().begin(new Sizes(1, 8, 1, 1));
+            scene.await(() -> !successors.isEmpty());
+            scene.send("key", "breaks");
+            scene.await(() -> resizer.result().isPresent()
+                    || scene.leader().resizes().view().state() == ResizeRun.State.FAILED);
+            successors.forEach(next -> next.nodes().forEach(Node::kill));
+
+            assertThat(resizer.result())
+                    .as(() -> scene.leader().resizes().view().toString())
+                    .isPresent();
+        }
+    }
+
+    private static String breakAtSecond(String before) {
+        if (before.equals("1")) {
+            throw new NoClassDefFoundError("Rare");
+        }
+        return Scene.count(before);
+    }
+
+    @Test
+    @KnownBug(id = "J-34", failsWith = "the longest pause in the upgrade")
+    void outputGoesOnThroughAnUpgradeThatAddsTopics() {
+        try (Scene scene = Scene.reshapable(Setup.standard(2, 2), false)) {
+            scene.pass(15);
+            scene.world.scheduler().every(20 * Scheduler.MS, () -> scene.send("key", "a"));
+            scene.pass(5);
+            long usualMs = longestPauseMs(scene);
+
+            scene.cluster.extend(Shapes.wiredFor(scene.world.layout(), 1));
+            scene.await(() -> isRewired(scene));
+            JobVersion newest =
+                    JobVersion.newestOf(scene.leader().status().upgrades().versions());
+            String id = Shapes.idAfter(newest.id(), 1);
+            var upgrade = scene.leader()
+                    .upgrade(
+                            newest.number() + 1,
+                            id,
+                            0,
+                            Shapes.changeTo(scene.world.layout(), id).exchanges());
+            scene.pass(10);
+
+            assertThat(upgrade).isCompleted();
+            assertThat(scene.sink.records().getLast().timestampMs())
+                    .isGreaterThan(scene.world.scheduler().wallMs() - 1_000);
+            assertThat(longestPauseMs(scene))
+                    .as("the longest pause in the upgrade")
+                    .isLessThan(usualMs + 250);
+        }
+    }
+
+    private static boolean isRewired(Scene scene) {
+        try {
+            return scene.cluster.leader() != null
+                    && scene.leader().rewire(1, true).running();
+        } catch (RefusedException _) {
+            return false;
+        }
+    }
+
+    private static long longestPauseMs(Scene scene) {
+        var sent = scene.sink.records();
+        long longestMs = 0;
+        for (int index = 1; index < sent.size(); index++) {
+            longestMs = Math.max(
+                    longestMs,
+                    sent.get(index).timestampMs() - sent.get(index - 1).timestampMs());
+        }
+        return longestMs;
+    }
+}
