@@ -5,6 +5,8 @@ A node learns of new partitions within 5 s, and a producer may use them sooner. 
 
 The cause was that `Routes` made the growth a permanent gap in the whole topic. The leader saw no loss, so nothing failed the savepoint, and no lane could replay.
 
+A halted lane has no writer, so at first nobody reported that its source had then been deleted, and `UserFaultsTest` failed. The leader's `TopicWatch` now does.
+
 ## The fix
 
 The first wrong answers cannot be prevented, so they are abandoned, as after a loss.

@@ -3,6 +3,7 @@ package dev.tidewater.node.coordinator;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Topic;
+import dev.tidewater.kafka.TopicIdentity;
 import dev.tidewater.kafka.TopicSetup;
 import dev.tidewater.kafka.TopicState;
 import dev.tidewater.kafka.TopicTrimmer;
@@ -98,6 +99,11 @@ final class TopicWatch implements Runnable {
     private Stream<String> check(Topic topic, int format) {
         TopicState state;
         try {
+            // Writers report this too, but a halted lane has none.
+            TopicIdentity known = cluster.job().topics().get(topic.name());
+            if (known != null && !topics.isStill(topic.name(), known)) {
+                return Stream.of("topic " + topic.name() + " was deleted, and the job uses no other with its name");
+            }
             state = new TopicSetup(topics).inspect(topic, cluster.job().durability());
         } catch (TopicAuthorizationException _) {
             return Stream.of("the topics' settings are not being checked; give coordinators DescribeConfigs on them");
