@@ -113,3 +113,14 @@ A ruling's *error* is its stamp less the time that it names, if that is over fiv
 - for a clock that is behind, if the stamp is behind the lane's largest, or within 15 s of the ruling's own. An older one may be from before the clock fell behind. So is any that a stamp beyond the ruling's own follows, and it is left alone. Our first version lacked that, and moved the end of a rightly stamped backlog to the present.
 
 Each of these comparisons with the lane or the ruling allows five seconds.
+
+## A clock that all nodes share
+
+In [tide-1](bugs/tide-1.md) and [tide-2](bugs/tide-2.md), one machine cast both the leader's vote and the workers'. Only the option in bold was built.
+
+| Option | Verdict (reasoning) |
+|---|---|
+| Move only those stamps forward that are behind their lane's largest | A broker that loses time in small steps, or falls behind during a silence, would misdate events again. |
+| Have the leader rule on nothing that no broker bears out | A single broker that is wrong would stop its lanes. |
+| Let two brokers win a tie | It does nothing for a single broker. |
+| **Keep the course that a broker keeps, until a broker agrees with the nodes** | The monotonic clock shows who jumped. It changes no record and no replay, but cannot help nodes that [start with a wrong clock](bugs/tide-3.md). |

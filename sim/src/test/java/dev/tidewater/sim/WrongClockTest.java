@@ -7,6 +7,7 @@ import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.world.Machine;
 import dev.tidewater.testing.KnownBug;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -35,6 +36,10 @@ class WrongClockTest {
         scene.source.setClock(trueMs -> trueMs + aheadMs);
         scene.sendFor(seconds);
         scene.source.setClock(trueMs -> trueMs);
+    }
+
+    private void skewAllNodes(long aheadMs) {
+        scene.cluster.nodes().forEach(node -> node.machine().setSkewMs(aheadMs));
     }
 
     private void assertAllCountedWithin(long errorMs) {
@@ -130,6 +135,32 @@ class WrongClockTest {
         leader.setSkewMs(0);
 
         assertAllCountedWithin(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3_600_000, -3_600_000})
+    void aStepOfAClockThatAllNodesShareMovesNoStamp(long stepMs) {
+        skewAllNodes(stepMs);
+        scene.sendFor(12);
+        scene.pass(20);
+        scene.sendFor(3);
+        List<String> problems = scene.problems();
+        skewAllNodes(0);
+        scene.sendFor(8);
+
+        assertAllCountedWithin(0);
+        assertThat(problems).anyMatch(each -> each.contains("the leader")).noneMatch(each -> each.contains("broker"));
+    }
+
+    @Test
+    @KnownBug(id = "tide-3", failsWith = "the error of the events' times")
+    void nodesThatAllStartWithAFastClockMoveNoStamp() {
+        scene.killAll();
+        skewAllNodes(3_600_000);
+        scene.startAll();
+        scene.sendFor(30);
+
+        assertThat(scene.worstErrorMs()).as("the error of the events' times").isLessThan(5_000);
     }
 
     @Test

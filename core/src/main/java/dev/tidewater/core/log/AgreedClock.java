@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /// is the log's while that is close to the median, and otherwise the median itself.
 ///
 /// This machine may also run a broker, and then has two votes. Those alone do not take the time off a course that the
-/// other nodes still keep.
+/// other nodes still keep. It may run the other nodes too, so the nodes alone do not take the time off a course that a
+/// broker still keeps.
 public final class AgreedClock implements Clock {
     /// Clocks that differ by more contradict each other. Results depend on it, so only new rules may change it.
     public static final long TOLERANCE_MS = 5_000;
@@ -47,7 +48,13 @@ public final class AgreedClock implements Clock {
         if (startMs == null) {
             return votedMs;
         }
-        long peersMs = startMs + own.nowMs();
+        long nowMs = own.nowMs();
+        long onCourseMs = courseMs + nowMs;
+        if (!agree(votedMs, onCourseMs) && brokersAt(votedMs) == 0 && brokersAt(onCourseMs) > 0) {
+            long logMs = own.wallMs() + log.clockOffsetMs();
+            return agree(logMs, onCourseMs) ? logMs : onCourseMs;
+        }
+        long peersMs = startMs + nowMs;
         if (agree(votedMs, peersMs)) {
             courseMs = startMs;
             return votedMs;
@@ -68,7 +75,11 @@ public final class AgreedClock implements Clock {
     }
 
     private boolean mayBeOneMachines(long timeMs) {
-        return brokersMs().filter(brokerMs -> agree(brokerMs, timeMs)).count() < 2;
+        return brokersAt(timeMs) < 2;
+    }
+
+    private long brokersAt(long timeMs) {
+        return brokersMs().filter(brokerMs -> agree(brokerMs, timeMs)).count();
     }
 
     private long votedMs() {

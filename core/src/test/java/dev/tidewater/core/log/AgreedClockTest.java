@@ -58,4 +58,21 @@ class AgreedClockTest {
         peers.onTold(TRUE_MS + stepMs, 0);
         assertThat(agreed.wallMs()).isEqualTo(TRUE_MS + stepMs);
     }
+
+    @ParameterizedTest
+    @ValueSource(longs = {HOUR_MS, -HOUR_MS})
+    void theNodesMoveTheTimeOnlyWithABroker(long stepMs) {
+        peers.onTold(TRUE_MS, 0);
+        assertThat(agreed.wallMs()).isEqualTo(TRUE_MS);
+
+        ownMs = stepMs;
+        peers.onTold(TRUE_MS + stepMs, 0);
+        assertThat(agreed.wallMs()).isEqualTo(TRUE_MS);
+
+        brokersMs.put(2, 0L);
+        assertThat(agreed.wallMs()).isEqualTo(TRUE_MS);
+
+        brokersMs.put(1, stepMs);
+        assertThat(agreed.wallMs()).isEqualTo(TRUE_MS + stepMs);
+    }
 }
