@@ -198,11 +198,12 @@ public record Handover(
                 null);
     }
 
+    /// A job has moved only if this Kafka has none of its topics.
     private boolean isMovedTable(String topic) {
         return former != null
                 && saved().stages().stream().anyMatch(Handover::wasRead)
                 && former.graph().tableTopics().contains(topic)
-                && (!succession.shared().contains(topic)
+                && (succession.shared().isEmpty()
                         || former.spec().beginning().movedTables().contains(topic));
     }
 

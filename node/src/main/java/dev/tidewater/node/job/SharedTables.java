@@ -16,6 +16,7 @@ import dev.tidewater.state.savepoint.Savepoint;
 import dev.tidewater.state.savepoint.SavepointManifest;
 import dev.tidewater.state.savepoint.SavepointWriter;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -88,8 +89,16 @@ public final class SharedTables {
                 .applyTo(TableState.NONE)
                 .keeping(layout.graph().tableTopics()::contains);
         Map<String, List<Long>> moved = new TreeMap<>();
+        List<String> remade = new ArrayList<>();
         state.progress().forEach((topic, read) -> {
-            if (!topics.identify(topic).id().equals(saved.topicIds().get(topic))) {
+            if (topics.identify(topic).id().equals(saved.topicIds().get(topic))) {
+                return;
+            }
+            if (!layout.spec().beginning().movedTables().contains(topic)) {
+                remade.add(topic);
+                progress.accept("%s has been made again, so its table is loaded anew, without the saved rows."
+                        .formatted(topic));
+            } else {
                 moved.put(topic, topics.startOffsets(topic));
                 progress.accept(
                         ("%s is another topic than the saved job read. The table keeps its saved rows, and this topic's records change them."
@@ -102,7 +111,10 @@ public final class SharedTables {
             }
         });
         try (BlockingLog log = new BlockingLog(topics)) {
-            TableUpdate.whole(TableUpdate.Made.TIMELESS, 0, state.movedTo(moved))
+            TableUpdate.whole(
+                            TableUpdate.Made.TIMELESS,
+                            0,
+                            state.keeping(topic -> !remade.contains(topic)).movedTo(moved))
                     .recordsAt(log.end(layout.tableLog()))
                     .forEach(record -> log.append(layout.tableLog(), record));
         }

@@ -62,6 +62,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.spi.ToolProvider;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -398,42 +399,65 @@ class JobRestoreTest {
 
     @Test
     void tablesKeepTheirRowsInOtherTopics() throws IOException {
-        Config config = config("moved", "List").with(Map.of("param.joins", "old", "param.shared", "yes"));
-        List<Topic> tables =
-                List.of(new Topic("moved-rows", 1, Topic.Use.SOURCE), new Topic("moved-rates", 1, Topic.Use.SOURCE));
-        new TopicSetup(kafka).create(tables, JobCreation.durability(config));
-        JobRecord old = JobCreation.ensure(config, _ -> {});
-        TableDraft rates = new TableDraft(Rows.NONE);
-        assertThat(rates.put("usd".getBytes(UTF_8), "0.90".getBytes(UTF_8))).isNull();
-        TableState state = new TableState(TIME_MS, Map.of("moved-rates", rates.rows()), Map.of())
-                .movedTo(Map.of("moved-rates", List.of(7L)));
-        try (BlockingLog log = new BlockingLog(kafka)) {
-            TableUpdate.whole(TableUpdate.Made.TIMELESS, 0, state)
-                    .recordsAt(0)
-                    .forEach(record -> log.append(new Partition("moved.tables", 0), record));
-        }
-        String last = save(config, old, "moved-last", 0L, 0);
-        new TopicSetup(kafka).delete(List.of("moved-rows", "moved-rates"));
-        new TopicSetup(kafka).create(tables, JobCreation.durability(config));
+        // As on another Kafka, none of the job's topics is left.
+        JobSpec heir = restoreTablesWithout("moved", topic -> topic.startsWith("moved"));
 
-        JobSpec heir = restore(
-                        last, config, Map.of("store", dir.resolve("moved-next").toString()))
-                .spec();
-
-        TableFold fold = new TableFold(List.of());
-        try (BlockingLog log = new BlockingLog(kafka)) {
-            log.readWhile(
-                    new Partition("moved.tables.2", 0), 0, record -> !fold.accept(record.offset(), record.value()));
-        }
-        assertThat(fold.state().rows())
+        TableState state = firstTablesIn("moved.tables");
+        assertThat(state.rows())
                 .hasEntrySatisfying(
-                        "moved-rates",
-                        rows -> assertThat(rows.bytes()).isEqualTo(rates.rows().bytes()));
-        assertThat(requireNonNull(fold.state().progress().get("moved-rates")).places())
+                        "moved-rates", rows -> assertThat(rows.bytes()).isEqualTo(rates().bytes()));
+        assertThat(requireNonNull(state.progress().get("moved-rates")).places())
                 .map(TableProgress.Place::offset)
                 .containsExactly(0L);
         assertThat(heir.loadedBefore()).isEmpty();
         assertThat(heir.beginning().movedTables()).containsExactly("moved-rates");
+    }
+
+    @Test
+    void aSharedTableIsLoadedAnewIfItsTopicWasMadeAgainOnTheSameKafka() throws IOException {
+        JobSpec heir = restoreTablesWithout("remade", "remade-rates"::equals);
+
+        TableState state = firstTablesIn("remade.tables.2");
+        assertThat(state.rows()).isEmpty();
+        assertThat(state.progress()).isEmpty();
+        assertThat(heir.beginning().movedTables()).isEmpty();
+    }
+
+    private static Rows rates() {
+        TableDraft rates = new TableDraft(Rows.NONE);
+        assertThat(rates.put("usd".getBytes(UTF_8), "0.90".getBytes(UTF_8))).isNull();
+        return rates.rows();
+    }
+
+    /// Saves a job with both kinds of table, deletes some topics, makes those of the tables again, and restores it.
+    private static JobSpec restoreTablesWithout(String name, Predicate<String> isDeleted) throws IOException {
+        Config config = config(name, "List").with(Map.of("param.joins", "old", "param.shared", "yes"));
+        List<Topic> tables = List.of(
+                new Topic(name + "-rows", 1, Topic.Use.SOURCE), new Topic(name + "-rates", 1, Topic.Use.SOURCE));
+        TopicSetup setup = new TopicSetup(kafka);
+        setup.create(tables, JobCreation.durability(config));
+        JobRecord old = JobCreation.ensure(config, _ -> {});
+        TableState state = new TableState(TIME_MS, Map.of(name + "-rates", rates()), Map.of())
+                .movedTo(Map.of(name + "-rates", List.of(7L)));
+        try (BlockingLog log = new BlockingLog(kafka)) {
+            TableUpdate.whole(TableUpdate.Made.TIMELESS, 0, state)
+                    .recordsAt(0)
+                    .forEach(record -> log.append(new Partition(name + ".tables", 0), record));
+        }
+        String last = save(config, old, name + "-last", 0L, 0);
+        setup.delete(kafka.names().stream().filter(isDeleted).toList());
+        setup.create(
+                tables.stream().filter(table -> isDeleted.test(table.name())).toList(), JobCreation.durability(config));
+        return restore(last, config, Map.of("store", dir.resolve(name + "-next").toString()))
+                .spec();
+    }
+
+    private static TableState firstTablesIn(String topic) {
+        TableFold fold = new TableFold(List.of());
+        try (BlockingLog log = new BlockingLog(kafka)) {
+            log.readWhile(new Partition(topic, 0), 0, record -> !fold.accept(record.offset(), record.value()));
+        }
+        return fold.state();
     }
 
     @Test
