@@ -75,13 +75,14 @@ public final class JobDeletion {
 
     public void run() {
         new JobWrites(kafka, layout).demandStopped();
-        // Only the store knows these, so they go before it.
         List<String> leftovers = leftByResizes();
         List<String> topics =
                 topics().stream().filter(name -> !leftovers.contains(name)).toList();
-        new TopicSetup(kafka).delete(leftovers);
         try (CheckpointStore files = store == null ? null : CheckpointStore.attach(store)) {
-            if (files != null && files.list(StoreClaim.FOLDER).contains(job.id())) {
+            boolean isOwn = files != null && isOwn(files);
+            // Only the store knows these, so they go before it.
+            new TopicSetup(kafka).delete(leftovers);
+            if (files != null && isOwn) {
                 empty(files);
             }
             new TopicSetup(kafka).delete(topics.subList(0, topics.size() - 1));
@@ -102,13 +103,20 @@ public final class JobDeletion {
     }
 
     /// This comes before the topics go, since only the ledger proves whose store it is.
-    private void empty(CheckpointStore files) throws IOException {
+    private boolean isOwn(CheckpointStore files) throws IOException {
+        if (!files.list(StoreClaim.FOLDER).contains(job.id())) {
+            return false;
+        }
         if (!StoreToken.isOf(kafka, files, job)) {
             throw new UserError(
                     ("The store %s was last used with other logs than these, so another copy of this cluster may need it."
                                     + " Nothing has been deleted. Add --keep-store to delete the job without its store.")
                             .formatted(store));
         }
+        return true;
+    }
+
+    private void empty(CheckpointStore files) throws IOException {
         // Release 0.5.0 let a savepoint lie in the store's own place, where the two share the folder of code.
         boolean sparesCode = SavepointWriter.hasBegunIn(files);
         for (String folder : files.folders()) {

@@ -14,6 +14,10 @@ public final class StoreToken {
     /// False if the store's last leader wrote to a ledger that this Kafka does not have.
     public static boolean isOf(Topics kafka, CheckpointStore store, JobRecord job) throws IOException {
         List<Sighting> token = StoredLogbook.tokenIn(store, job.suffix());
+        if (token.isEmpty()) {
+            // A copy that has been resized since keeps its token in a later layout's logbook.
+            token = StoredLogbook.tokensIn(store);
+        }
         try (BlockingLog log = new BlockingLog(kafka)) {
             return token.stream().allMatch(seen -> kafka.exists(seen.partition().topic()) && !log.isLost(seen));
         }

@@ -129,6 +129,17 @@ public final class StoredLogbook implements LogbookStore {
                 .toList();
     }
 
+    /// The same of all layouts.
+    static List<Sighting> tokensIn(CheckpointStore whole) throws IOException {
+        List<Sighting> all = new ArrayList<>();
+        for (String folder : whole.folders()) {
+            if (folder.startsWith(FOLDER)) {
+                all.addAll(tokenIn(whole, folder.substring(FOLDER.length())));
+            }
+        }
+        return all;
+    }
+
     private Optional<Logbook.Entry> readEntry(String name) {
         return readEntry(store, FOLDER, name);
     }

@@ -62,6 +62,11 @@ class JobDeletionTest {
                     .hasMessageContainingAll("another copy", "--keep-store");
             assertThat(kafka.names()).contains("fleet.ledger", "fleet.job");
             assertThat(state).exists();
+            // It has been resized too.
+            Files.move(store.resolve("logbook"), store.resolve("logbook.2"));
+            assertThatThrownBy(new JobDeletion(kafka, first, layout, Set.of(), store.toString())::run)
+                    .hasMessageContaining("another copy");
+            Files.move(store.resolve("logbook.2"), store.resolve("logbook"));
             logbook.delete(page).join();
 
             Path manifest = Files.writeString(
