@@ -5,6 +5,8 @@ A node learns of new partitions within 5 s, and a producer may use them sooner. 
 
 The cause was that `Routes` made the growth a permanent gap in the whole topic. The leader saw no loss, so nothing failed the savepoint, and no lane could replay.
 
+A first version offered any job's start as a point before the stop. That start has no landmarks, so a restored job that had also lost saved input went back to state which held it. It now has only the start that its savepoint's landmarks vouch for.
+
 A halted lane has no writer, so at first nobody reported that its source had then been deleted, and `UserFaultsTest` failed. The leader's `TopicWatch` now does.
 
 ## The fix

@@ -755,7 +755,7 @@ public final class BinRunner {
 
     /// A key's value states as text, or null if a cell is cold.
     public @Nullable Map<String, String> describe(Bin bin, Slice key, long timeMs) {
-        step.begin(bin, 0, key);
+        step.begin(bin, timeMs, key);
         Map<String, String> values = programs.at(timeMs).describe();
         return step.isCold ? null : values;
     }

@@ -13,6 +13,7 @@ import dev.tidewater.api.ValueState;
 import dev.tidewater.api.Windows;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bin.OneBin.Event;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -164,5 +165,35 @@ class UpgradedStateTest {
         assertThat(one.cells.cells).isEmpty();
         assertThat(one.outputs.stream().filter(channel -> !channel.isEmpty())).hasSize(1);
         return one.outputs.stream().flatMap(List::stream).toList();
+    }
+
+    private record Remembering() implements KeyedFunction<String, String, String> {
+        static final ValueState<String> LATEST = new ValueState<>("latest", Codecs.strings());
+
+        static Consumer<KeyedStream<String, String>> forMs(long lifeMs) {
+            return in -> in.process("memory", new Remembering(), LATEST.expiresAfter(Duration.ofMillis(lifeMs)))
+                    .sink("out", Codecs.strings());
+        }
+
+        @Override
+        public List<State> states() {
+            return List.of(LATEST);
+        }
+
+        @Override
+        public void onEvent(String value, Context<String, String> context) {
+            context.put(LATEST, value);
+        }
+    }
+
+    @Test
+    void aValueIsNotShownOnceAShorterLifeHasEndedIt() {
+        OneBin kept = new OneBin(0, 1 << 20, Remembering.forMs(10_000));
+        OneBin.Event event = OneBin.Event.of(1, "van", "at the depot");
+        kept.applyInTurn(event);
+        kept.upgrade(2, 5, Remembering.forMs(30));
+
+        assertThat(kept.runner.describe(kept.bin, event.key(), 30)).containsValue("at the depot");
+        assertThat(kept.runner.describe(kept.bin, event.key(), 31)).isEmpty();
     }
 }
