@@ -79,4 +79,25 @@ class KeysOfTablesTest {
 
         assertThat(Defined.output(tester)).as("the deleted row").doesNotContain("old");
     }
+
+    @Test
+    void aJobCanGoThroughRowsWhoseKeysItCanOnlyRead() {
+        Codec<Plain> readOnly = Codecs.mapped(TEXT, text -> Plain.of(Integer.parseInt(text)), _ -> {
+            throw new UnsupportedOperationException();
+        });
+        JobTester tester = Defined.tester(flow -> flow.source("in", TEXT, TEXT)
+                .mapWith(
+                        "all",
+                        flow.sharedTable("rows", readOnly, TEXT),
+                        (_, rows) -> rows.keySet().stream()
+                                .map(key -> key.zone + "=" + rows.get(key))
+                                .toList()
+                                .toString())
+                .sink("out", TEXT));
+        write(tester, "1", "one");
+        write(tester, "2", "two");
+        tester.send("in", "k", "");
+
+        assertThat(Defined.output(tester)).containsExactly("[1=one, 2=two]");
+    }
 }

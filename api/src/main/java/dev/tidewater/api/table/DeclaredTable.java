@@ -94,7 +94,9 @@ public final class DeclaredTable<K, V> extends ComputedView<Map<K, V>> implement
         Object identity = null;
         try {
             decodedKey = keyCodec.decode(key, 0, key.length);
-            identity = hidesUnreadableRows || equalsItsLike(decodedKey, key) ? decodedKey : written(decodedKey);
+            identity = hidesUnreadableRows || equalsItsLike(decodedKey, key)
+                    ? decodedKey
+                    : writtenOrAsItCame(decodedKey, key);
             return new Row.Decoded(
                     this, Map.entry(decodedKey, valueCodec.decode(value, 0, value.length)), identity, null);
         } catch (RuntimeException e) {
@@ -111,6 +113,16 @@ public final class DeclaredTable<K, V> extends ComputedView<Map<K, V>> implement
     /// Avro's `Utf8` does not equal the `String` that a job may look it up by.
     private boolean equalsItsLike(K key, byte[] bytes) {
         return key instanceof CharSequence ? key instanceof String : key.equals(Codecs.decode(keyCodec, bytes));
+    }
+
+    /// A key that the codec can only read cannot be looked up, but the job can still go through the rows.
+    private Written writtenOrAsItCame(K key, byte[] bytes) {
+        try {
+            return written(key);
+        } catch (RuntimeException e) {
+            var _ = Failure.certainOrThrow(e);
+            return new Written(ByteBuffer.wrap(bytes));
+        }
     }
 
     Written written(K key) {

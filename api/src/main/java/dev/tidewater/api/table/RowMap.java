@@ -88,7 +88,7 @@ final class RowMap<K, V> extends AbstractMap<K, V> {
     @Override
     @SuppressWarnings("unchecked")
     public @Nullable V get(Object key) {
-        if (key != null && !byBytes.isEmpty()) {
+        if (key != null && !byBytes.isEmpty() && (flaw != null || !entries.containsKey(key))) {
             DeclaredTable.Written written = table.written((K) key);
             if (byBytes.containsKey(written)) {
                 demandReadable(unreadable.get(written));
