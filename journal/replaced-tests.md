@@ -261,3 +261,31 @@ A model that had written neither change read the code, and ran neither check.
 |---|---|
 | `SecuredClusterTest` asks for a key until it gets values | As strict about the answer: every reply must name `worker-0`, and empty values fail at once. The wait grows from 3 s to 2 minutes. Null is the documented reply when the owner has not caught up in 3 s, and a worker itself sends it only if it has no copy of the bin. No wrong answer is hidden, but the failures' traces do not say which case occurred. |
 | `going-back/resized` excuses answers to lost input in announced spans | **Looser, by one effect of [splice-4](bugs/splice-4.md).** It excuses only lost input, in the named sink and span, and only from "answered, but not in the state". It prints their number as "unfit", so a pass with any of those shows that open bug. It trusts the command's spans, and checks neither their width nor that `--give-up` named the sink. |
+
+## The fixes after 0.5.0
+
+A model that had written none of these changes read every changed line of the existing tests, the simulator, the reference and the experiments.
+
+| Check | Verdict |
+|---|---|
+| `SharedValueTest` | Was looser, and is mended. It listed three sets of rules and took turns between two, so no reader changed a value under the newest. |
+| `GeneratedClassesTest` | Was looser, and is mended. It believed any refusal for a hidden field. It now looks for that field itself. |
+| The simulator's `Standing` | Was looser, and is mended. Any record without a count stood. That fails again if its layout has any counts in that sink. |
+| `GapAccepter` | Was looser, since it also accepted gaps that did not exist. It now fails if the topic lacks nothing. It does not check a gap's offsets, but `ForwardsHaveNoGap` still demands a bridge's copy of every record that is left. |
+| `brokers/first-batch` | **Looser after a failure.** It allows two errors of the client, and could pass with nothing confirmed. It now demands half. One run confirmed 5,267 of 5,760. Each confirmed record must still be logged once. |
+| `WholeRun`'s draw | **Narrowed after failures.** It leaves out clocks that are wrong by under 6 s (whole-1), losses after a final savepoint's time (whole-2 and whole-3, which are now fixed), and losses before the first restore point (leads-13). Each has only its case in `WholeRunTest`. |
+| `resizes/run`, scene `meddled` | Its final check is the same, but **it fails before that**: once the source has gained partitions, `down` does not stop cleanly. On 0.5.0 that step passes. |
+| `going-back/resized` | Stricter about gaps and going back. **Looser** in that a record stands if its bin has no count. |
+| `SavepointsEqualReference`, `TestedSource` | Less independent, since they take a waiting record's time from the engine's own functions. |
+| `verify`, on the times of a keyed table's changes | Looser, under a new rule. It allows a range where a change may have waited for an earlier one. |
+| The reference's `LaneStamps`, `LaterStages`, `SourceLane` and `Step`; `OverruledStampTest` | As strict, under the new rules. `WrongClockTest` checks the times apart from the reference. |
+| The simulator's `GoldenTest` | As strict. It has the same vectors, seeds and faults, and keeps the old set-up under rules 5. |
+| `StraysTest` | As strict. An open transaction holds the lane, which a slow clock no longer does. |
+| `InheritedSinksTest` | As strict. Two cases drop the former layout's points to reach the same assertions, and a new one undoes the resize. |
+| `ClockSetBackTest`, `restarts-and-queues.py` | As strict, for the new clock. The test reads Kafka's own, and allows 40 ms where it allowed a minute. `ClockStepTest` went with the restarts that it tested. |
+| `TotalsJob`, `MeasuresTest` | As strict. The job keeps the same low 64 bits, and the test demands the exact sum. |
+| `JobRestoreTest` | One refusal is gone, since a lost restore is now regained. `aRestoreThatKafkaHasLostIsRegainedFromTheStore` demands that. |
+| `JsonExactlyTest`, `JsonFieldsTest`, `SharedTableTest`, `FerryTest`, `BridgeLaneTest`, `early-skip-silent.sh`, `skips-unnamed.sh` | As strict. They expected behaviour that was a bug, and demand the new one as exactly. |
+| `OfflineTranslatorTest`, `Restoring`, `ResizeLossTest`, `SharedPoolTest`, `ArchitectureTest` | Stricter. |
+| `ChangeOfLeaderTest`, `DamagedLogTest`, `ClockScene`, `sim/mutations`, and experiments that add `--move-keys` | As strict. They follow the code. |
+| The outside script of [leads-10](bugs/leads-10.md) | As strict. It only adds `--move-keys`. Without that, it found 6 of 1,764 records rejected twice on 0.5.0. With it and the fix, each of 2,111 was rejected once. `SameKafkaTest.aBridgeDoesNotRepeatWhatTheSourceHasRejected` stands for it. |
