@@ -3,8 +3,10 @@ package dev.tidewater.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -31,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 class GeneratedClassesTest {
     private static final long SEED = Long.getLong("classes.seed", 1);
     private static final int CLASSES = 250;
+    private static final String HIDDEN = "hidden ";
 
     @Test
     void aValueIsKeptOrRefused(@TempDir Path folder) throws Exception {
@@ -49,7 +52,7 @@ class GeneratedClassesTest {
                 for (Use use : Use.values()) {
                     Codec<Object> codec =
                             Erasure.erase(Codecs.json(maker.getReturnType()).forUse(use));
-                    if (codec.storedForm().flaws().stream().allMatch(flaw -> flaw.tolerated() && !isReported(flaw, use))
+                    if (codec.storedForm().flaws().stream().allMatch(Form.Flaw::tolerated)
                             && isKept(codec, use, values.get(i), maker.invoke(null))) {
                         kept.merge(use, 1, Integer::sum);
                     }
@@ -61,11 +64,7 @@ class GeneratedClassesTest {
                 .allSatisfy((_, count) -> assertThat(count).isGreaterThan(CLASSES / 3));
     }
 
-    private static boolean isReported(Form.Flaw flaw, Use use) {
-        return use == Use.SOURCE && flaw.text().startsWith("JSON would never set");
-    }
-
-    /// False if it is refused. A source may refuse no value of a class that has passed, and a sink only a hidden field.
+    /// False if it is refused. Once a class has passed, sources and sinks may refuse only a value with a hidden field.
     private static boolean isKept(Codec<Object> codec, Use use, ClassGenerator.Value generated, Object value) {
         String what = "%s with seed %d: %s".formatted(use, SEED, generated);
         switch (use) {
@@ -75,12 +74,18 @@ class GeneratedClassesTest {
                     json = new String(Codecs.encode(codec, value), UTF_8);
                 } catch (IllegalArgumentException e) {
                     assertThat(e).as(what).hasMessageContaining("JSON would drop");
+                    assertThat(describe(value, false)).as(what).contains(HIDDEN);
                     return false;
                 }
                 generated.marks().forEach(mark -> assertThat(json).as(what).contains(mark));
             }
             case SOURCE -> {
                 if (generated.json() == null) {
+                    return false;
+                }
+                if (codec.storedForm().flaws().stream()
+                        .anyMatch(flaw -> flaw.text().startsWith("JSON would never set"))) {
+                    assertThat(describe(value, false)).as(what).contains(HIDDEN);
                     return false;
                 }
                 Object read = Codecs.decode(codec, generated.json().getBytes(UTF_8));
@@ -140,11 +145,20 @@ class GeneratedClassesTest {
         for (Field field : value.getClass().getDeclaredFields()) {
             field.setAccessible(true);
             try {
-                fields.add(describe(field.get(value), behaves));
+                fields.add((isHidden(field) ? HIDDEN : "") + describe(field.get(value), behaves));
             } catch (IllegalAccessException e) {
                 throw new LinkageError(e.getMessage(), e);
             }
         }
         return fields.toString();
+    }
+
+    private static boolean isHidden(Field field) {
+        Class<?> owner = field.getDeclaringClass();
+        return !owner.isRecord()
+                && !Modifier.isPublic(field.getModifiers())
+                && !field.isAnnotationPresent(JsonProperty.class)
+                && Stream.of(owner.getMethods())
+                        .noneMatch(method -> method.getName().equalsIgnoreCase("get" + field.getName()));
     }
 }

@@ -355,8 +355,8 @@ class SharedValueTest {
         List<SharedValue<T>> byRules =
                 List.of(SharedValue.inPart(value), SharedValue.whole(value, Rules.FIFTH), whole(value));
         byRules.forEach(shared -> assertThat(shared.next()).isSameAs(value));
-        for (int reader = 0; reader < 6; reader++) {
-            T given = byRules.get(reader % 2).next();
+        for (int reader = 0; reader < 3 * byRules.size(); reader++) {
+            T given = byRules.get(reader % byRules.size()).next();
             assertThat(show.apply(given)).isEqualTo(before);
             change.accept(given);
             assertThat(show.apply(given)).isNotEqualTo(before);

@@ -5,12 +5,15 @@ import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.logbook.OutputCount;
 import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.sim.log.Brokers;
+import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
+import dev.tidewater.sim.world.Violation;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /// What a consumer that follows the manual makes of each record in the sinks, after an accepted loss.
 public final class Standing {
@@ -37,6 +40,29 @@ public final class Standing {
                 }
             }
         }
+        counts.stream()
+                .collect(Collectors.groupingBy(OutputCount::topic))
+                .forEach((topic, own) -> brokers.partitions(topic).forEach(sink -> demandCounts(sink, own)));
+    }
+
+    /// A layout that has any counts needs one for each of its records.
+    private void demandCounts(SimPartition sink, List<OutputCount> counts) {
+        for (Stored record : sink.records()) {
+            if (verdicts.containsKey(new Place(sink.name(), record.offset()))) {
+                continue;
+            }
+            OutputPosition at = positionOf(record);
+            List<OutputCount> own = counts.stream()
+                    .filter(count -> count.incarnation() == at.incarnation())
+                    .toList();
+            boolean isEarlier = own.stream()
+                    .anyMatch(count -> count.partition() == sink.name().index()
+                            && count.stage() == at.stage()
+                            && !isInSeriesOf(count, record));
+            if (!own.isEmpty() && !isEarlier) {
+                throw new Violation(Standing.class, "%s at %d of %s has no count".formatted(at, record.offset(), sink));
+            }
+        }
     }
 
     /// Whether a record is from the same job and layout as a count.
@@ -57,7 +83,7 @@ public final class Standing {
         return at.timeMs() < count.reachedMs() ? Verdict.ABANDONED : Verdict.UNCOUNTED;
     }
 
-    /// A record that no count is of stands.
+    /// A record of a layout that has no counts stands.
     public Verdict of(Partition sink, long offset) {
         return verdicts.getOrDefault(new Place(sink, offset), Verdict.STANDS);
     }
