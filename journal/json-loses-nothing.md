@@ -32,6 +32,12 @@ Writing more of a key would part it from its stored state, also in a job that is
 
 A codec of the job's own may keep JSON in state, which the page on migrating even recommends. It has to read the numbers that it has written, so only the codec that the engine makes for a topic is this strict (`TopicInput`).
 
+## What an older job keeps
+
+At first rules 6 changed optionals, subclasses and dates in running jobs too. That parted keys from their state, published fields and rejected good dates.
+Now the job's loader has a `FormerJson`. What keys may rest on stays for good, and a restore hands it on. What topics hold stays until the operator's own upgrade.
+Leaving an empty `Optional` out of a key was no option, since it would change the keys that had one before.
+
 ## Classes that nobody has thought of
 
 `GeneratedClassesTest` writes and compiles 250 random classes with subclasses, creators, wrappers, comparators, optionals, dates and nesting. The generator writes each value's JSON itself, and the test compares values by reflection, so no codec judges itself.

@@ -43,12 +43,14 @@ public final class Rules {
     /// The rules of the version that is being defined, or else whose jar is calling, or else the newest. It is slow, so
     /// an operator or a codec asks once, when it is made.
     public static int ofCaller() {
-        return DEFINING.isBound()
-                ? DEFINING.get()
-                : CALLERS.walk(frames -> frames.map(
-                                frame -> OF_JARS.get(frame.getDeclaringClass().getClassLoader()))
-                        .filter(Objects::nonNull)
-                        .findFirst()
-                        .orElse(NEWEST));
+        return DEFINING.isBound() ? DEFINING.get() : ofCallingJar(OF_JARS, NEWEST);
+    }
+
+    static <T> T ofCallingJar(Map<ClassLoader, T> byJar, T otherwise) {
+        return CALLERS.walk(frames -> frames.map(
+                        frame -> byJar.get(frame.getDeclaringClass().getClassLoader()))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(otherwise));
     }
 }

@@ -19,7 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /// Refuses an object that gives a property two values, under its name and an alias or in two spellings. Jackson would
-/// keep the later. A producer may well send the same value under an old and a new name.
+/// keep the later. A producer may well send the same value under an old and a new name, or null under one.
 final class AgreeingAliases extends DelegatingDeserializer {
     /// The property that each name stands for.
     private final Map<String, String> properties;
@@ -67,6 +67,7 @@ final class AgreeingAliases extends DelegatingDeserializer {
             return super.deserialize(json, context);
         }
         Map<String, JsonNode> values = new HashMap<>();
+        Map<String, String> nulls = new TreeMap<>();
         TokenBuffer object = context.bufferForInputBuffering(json);
         object.writeStartObject();
         String name = json.hasToken(JsonToken.FIELD_NAME) ? json.currentName() : json.nextFieldName();
@@ -79,12 +80,20 @@ final class AgreeingAliases extends DelegatingDeserializer {
             json.nextToken();
             TokenBuffer tokens = context.bufferAsCopyOfValue(json);
             JsonNode value = context.readTree(tokens.asParserOnFirstToken());
-            JsonNode earlier = values.putIfAbsent(property, value);
-            if (earlier == null) {
+            JsonNode earlier = values.get(property);
+            if (value.isNull()) {
+                nulls.putIfAbsent(property, name);
+            } else if (earlier == null) {
+                values.put(property, value);
                 object.writeFieldName(name);
                 object.append(tokens);
             } else if (!earlier.equals(value)) {
                 context.reportInputMismatch(this, "%s comes twice, under two names and with two values", property);
+            }
+        }
+        for (Map.Entry<String, String> unset : nulls.entrySet()) {
+            if (!values.containsKey(unset.getKey())) {
+                object.writeNullField(unset.getValue());
             }
         }
         object.writeEndObject();

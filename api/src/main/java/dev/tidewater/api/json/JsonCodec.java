@@ -12,6 +12,7 @@ import dev.tidewater.api.Form;
 import dev.tidewater.api.Unreadable;
 import dev.tidewater.api.Use;
 import dev.tidewater.api.fields.Fields;
+import dev.tidewater.api.graph.FormerJson;
 import dev.tidewater.api.graph.JsonUses;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.api.graph.StoredJson;
@@ -26,9 +27,9 @@ import org.jspecify.annotations.Nullable;
 /// JSON whose bytes depend on the value alone. What only the job reads back is stored as [Fields] instead.
 public final class JsonCodec<T> implements Codec<T> {
     /// @param mayBeStored whether a job's own codec may keep the bytes in a key or in state
-    private record Variant(int rules, @Nullable Use use, boolean mayBeStored, boolean hasPlainSets) {
+    private record Variant(int rules, @Nullable Use use, boolean mayBeStored, boolean hasPlainSets, FormerJson former) {
         Variant with(Use other) {
-            return new Variant(rules, other, other == Use.SOURCE && !TopicInput.isAsked(), hasPlainSets);
+            return new Variant(rules, other, other == Use.SOURCE && !TopicInput.isAsked(), hasPlainSets, former);
         }
     }
 
@@ -48,12 +49,15 @@ public final class JsonCodec<T> implements Codec<T> {
     private final ObjectWriter writer;
     private final ObjectWriter ofSubclasses;
     private final @Nullable WholeKeys keys;
+    private final @Nullable WithheldFields withheld;
 
     /// What writing would lose. No job's definition checks a codec with no known use, such as one inside another.
     private final List<String> losses;
 
     public static <T> Codec<T> of(Class<T> valueClass) {
-        return of(valueClass, new Variant(Rules.ofCaller(), null, true, StoredJson.hasPlainSets()));
+        return of(
+                valueClass,
+                new Variant(Rules.ofCaller(), null, true, StoredJson.hasPlainSets(), FormerJson.ofCaller()));
     }
 
     @SuppressWarnings("unchecked")
@@ -83,7 +87,11 @@ public final class JsonCodec<T> implements Codec<T> {
         JsonForms forms = new JsonForms(variant.use, false);
         form = forms.of(valueClass).with(forms.flawsIn(variant.use));
         losses = variant.use == null ? forms.flaws.losses() : List.of();
-        ObjectMapper mapper = Mappers.of(variant.rules, variant.use);
+        ObjectMapper mapper = Mappers.of(variant.rules, variant.use, variant.former);
+        boolean mayBeFormerKey = variant.mayBeStored && variant.former != FormerJson.NONE;
+        if (mayBeFormerKey) {
+            mapper = Mappers.of(variant.rules, variant.use, FormerJson.KEYS_AND_TOPICS);
+        }
         // A date that may be stored stays the number that it has always been.
         ObjectWriter untyped =
                 variant.mayBeStored ? mapper.writer(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS) : mapper.writer();
@@ -95,7 +103,10 @@ public final class JsonCodec<T> implements Codec<T> {
                 : mapper.readerFor(valueClass);
         writer = untyped.forType(valueClass);
         boolean isKey = variant.use == Use.KEY;
-        ofSubclasses = variant.rules < Rules.SIXTH || isKey || namesItsCases(mapper) ? writer : untyped;
+        boolean goesByDeclared = variant.rules < Rules.SIXTH || isKey || namesItsCases(mapper);
+        boolean withholds = !goesByDeclared && (mayBeFormerKey || variant.former == FormerJson.KEYS_AND_TOPICS);
+        ofSubclasses = goesByDeclared || withholds ? writer : untyped;
+        withheld = withholds ? new WithheldFields(mapper, valueClass, mayBeFormerKey) : null;
         keys = variant.rules >= Rules.SIXTH && isKey ? new WholeKeys(valueClass, forms.flaws) : null;
     }
 
@@ -130,6 +141,9 @@ public final class JsonCodec<T> implements Codec<T> {
                     (value == null || value.getClass() == valueClass ? writer : ofSubclasses).writeValueAsBytes(value);
             if (keys != null && value != null) {
                 keys.check(value, bytes, reader, writer);
+            }
+            if (withheld != null && value != null && value.getClass() != valueClass) {
+                withheld.note(value.getClass());
             }
             out.putBytes(bytes);
         } catch (IOException e) {

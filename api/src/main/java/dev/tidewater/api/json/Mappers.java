@@ -23,6 +23,7 @@ import com.fasterxml.jackson.databind.util.StdDateFormat;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import dev.tidewater.api.Nesting;
 import dev.tidewater.api.Use;
+import dev.tidewater.api.graph.FormerJson;
 import dev.tidewater.api.graph.Rules;
 import java.io.IOException;
 import java.util.Locale;
@@ -58,13 +59,13 @@ final class Mappers {
     private static final ObjectMapper SIXTH_FOR_KEYS =
             sixth(strict(DocumentMapper::new)).build();
 
-    static final ObjectMapper SIXTH = sixth(strict(DocumentMapper::new)
-                    .addModule(UnwrittenFields.module())
-                    .addModule(ExactDates.module()))
-            .defaultDateFormat(new StdDateFormat().withLenient(false))
-            .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS)
-            .enable(DeserializationFeature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE)
-            .build();
+    static final ObjectMapper SIXTH =
+            withExactDates().addModule(AbsentFields.module(false)).build();
+
+    private static final ObjectMapper SIXTH_WITH_FORMER_KEYS = withExactDates().build();
+
+    private static final ObjectMapper SIXTH_WITH_FORMER_TOPICS =
+            forValues(strict(DocumentMapper::new)).build();
 
     /// Only for comparing two keys.
     static final ObjectMapper REVEALING =
@@ -72,11 +73,28 @@ final class Mappers {
 
     private Mappers() {}
 
-    static ObjectMapper of(int rules, @Nullable Use use) {
+    static ObjectMapper of(int rules, @Nullable Use use, FormerJson former) {
         if (rules >= Rules.SIXTH) {
-            return use == Use.KEY ? SIXTH_FOR_KEYS : SIXTH;
+            return use == Use.KEY
+                    ? SIXTH_FOR_KEYS
+                    : switch (former) {
+                        case NONE -> SIXTH;
+                        case KEYS -> SIXTH_WITH_FORMER_KEYS;
+                        case KEYS_AND_TOPICS -> SIXTH_WITH_FORMER_TOPICS;
+                    };
         }
         return rules == Rules.FIFTH ? FIFTH : rules == Rules.FOURTH ? FOURTH : SECOND;
+    }
+
+    private static JsonMapper.Builder withExactDates() {
+        return forValues(strict(DocumentMapper::new).addModule(ExactDates.module()))
+                .defaultDateFormat(new StdDateFormat().withLenient(false))
+                .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS);
+    }
+
+    private static JsonMapper.Builder forValues(JsonMapper.Builder strict) {
+        return sixth(strict.addModule(UnwrittenFields.module()))
+                .enable(DeserializationFeature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE);
     }
 
     /// The order of modules matters; see [Wrapping].
@@ -84,7 +102,6 @@ final class Mappers {
         strict.addModule(AgreeingAliases.module())
                 .addModule(WholeNumbers.inWrappers())
                 .addModule(OptionalNumbers.module())
-                .addModule(AbsentFields.module(false))
                 .defaultAttributes(ContextAttributes.getEmpty().withSharedAttribute(WholeMaps.BY_NAMES, true));
         return exact(Rules.SIXTH, strict).addModule(WholeNumbers.module());
     }

@@ -1,6 +1,7 @@
 package dev.tidewater.core.model;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tidewater.api.graph.FormerJson;
 import dev.tidewater.api.graph.Revivals;
 import dev.tidewater.core.resize.Resizing;
 import dev.tidewater.core.resize.Sizes;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /// @param timed the operators that may hold timers which functions of earlier jobs have set
 /// @param beginning null for the usual one
 /// @param mixed the states, as `OPERATOR/STATE`, whose values may lack fields; null if any may
+/// @param formerJson null unless its state comes from a job that began before 0.6.0
 public record Restoration(
         String url,
         String savepoint,
@@ -32,7 +34,8 @@ public record Restoration(
         List<String> timed,
         Inheritance inheritance,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Beginning beginning,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> mixed) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> mixed,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FormerJson formerJson) {
     public Restoration(
             String url,
             String savepoint,
@@ -55,6 +58,7 @@ public record Restoration(
                 formerLives,
                 timed,
                 inheritance,
+                null,
                 null,
                 null);
     }
@@ -120,7 +124,8 @@ public record Restoration(
                 timed,
                 inherited,
                 beginning,
-                mixed);
+                mixed,
+                formerJson);
     }
 
     public Restoration with(Beginning inputs) {
@@ -136,7 +141,8 @@ public record Restoration(
                 timed,
                 inheritance,
                 inputs,
-                mixed);
+                mixed,
+                formerJson);
     }
 
     public Restoration withMixed(@Nullable List<String> states) {
@@ -152,6 +158,24 @@ public record Restoration(
                 timed,
                 inheritance,
                 beginning,
-                states);
+                states,
+                formerJson);
+    }
+
+    public Restoration with(FormerJson kept) {
+        return new Restoration(
+                url,
+                savepoint,
+                timeMs,
+                state,
+                incarnation,
+                dropped,
+                reloaded,
+                formerLives,
+                timed,
+                inheritance,
+                beginning,
+                mixed,
+                kept == FormerJson.NONE ? null : kept);
     }
 }

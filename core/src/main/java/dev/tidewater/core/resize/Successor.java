@@ -74,7 +74,8 @@ public final class Successor {
                                 spec.firstSizes(),
                                 resizing),
                         spec.beginning().lasting(),
-                        restored == null ? List.of() : restored.mixed()));
+                        restored == null ? List.of() : restored.mixed(),
+                        restored == null ? null : restored.formerJson()));
     }
 
     private static List<Long> startsIn(List<LanePlace> former, int lanes) {

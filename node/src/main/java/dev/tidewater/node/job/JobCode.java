@@ -168,6 +168,7 @@ public record JobCode(
             FixedOrder.fixCalendarHashes();
             ClassLoader loader = new JobLoader(jar, Job.class.getClassLoader(), rules);
             Rules.assign(rules, loader);
+            hosting.formerJson().assignTo(loader);
             if (hosting.hasPlainSets()) {
                 StoredJson.keepSetsPlain(loader);
             }

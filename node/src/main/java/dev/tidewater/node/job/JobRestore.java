@@ -133,8 +133,8 @@ public final class JobRestore implements AutoCloseable {
         Map<String, String> defaults = savedSettings();
         defaults.keySet().removeAll(given.under("").keySet());
         Config config = given.with(defaults);
-        JobCode code = new Trial(JobCode.load(config))
-                .hosted(former == null ? Hosting.USUAL : Hosting.of(former.job()), Rules.NEWEST);
+        JobCode code =
+                new Trial(JobCode.load(config)).hosted(former == null ? Hosting.USUAL : former.hosting(), Rules.NEWEST);
         try (Topics topics = Topics.open(config.kafka())) {
             JobCreation.awaitBrokers(config, topics, progress);
             JobRecord job = JobRecord.read(topics, code.job().name())
@@ -233,7 +233,8 @@ public final class JobRestore implements AutoCloseable {
                         former == null ? List.of() : former.livesAt(saved.timeMs()),
                         former == null ? List.of() : former.timedAt(saved.timeMs(), dropped),
                         Restoration.Inheritance.NONE)
-                .withMixed(former == null ? List.of() : former.mixedAt(saved.timeMs(), dropped));
+                .withMixed(former == null ? List.of() : former.mixedAt(saved.timeMs(), dropped))
+                .with(code.hosting().formerJson());
         Layout layout = old == null
                 ? handover.layoutOf(graph, sized, start.apply(1))
                 : IntStream.iterate(

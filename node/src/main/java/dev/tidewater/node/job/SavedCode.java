@@ -62,6 +62,10 @@ public final class SavedCode {
         return upgrades;
     }
 
+    Hosting hosting() {
+        return versions.hostingOf(recipe());
+    }
+
     JobRecord job() {
         return job;
     }

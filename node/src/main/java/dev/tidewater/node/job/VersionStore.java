@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.GraphChange;
-import dev.tidewater.api.graph.HiddenFields;
 import dev.tidewater.api.graph.Numbering;
 import dev.tidewater.api.graph.Revivals;
 import dev.tidewater.api.graph.Rules;
@@ -45,6 +44,7 @@ public final class VersionStore {
     /// @param jar the name of its jar, or null for the code that the job was created with
     /// @param after null for the first version, and in recipes from before format 5
     /// @param numbering null where it goes by place
+    /// @param madeUnder the job's rules when the operator made it, or null before the sixth
     public record Recipe(
             int format,
             String fingerprint,
@@ -53,9 +53,12 @@ public final class VersionStore {
             @Nullable Predecessor after,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Numbering numbering) {
+            Numbering numbering,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Integer madeUnder) {
         Recipe with(String itsFingerprint, @Nullable String itsJar, Map<String, String> itsParams) {
-            return new Recipe(format, itsFingerprint, itsJar, itsParams, null, null);
+            return new Recipe(format, itsFingerprint, itsJar, itsParams, null, null, madeUnder);
         }
     }
 
@@ -131,7 +134,7 @@ public final class VersionStore {
 
     Recipe recipe(String id) {
         if (id.equals(JobVersion.FIRST_ID)) {
-            return new Recipe(FORMAT, job.fingerprint(), null, job.params(), null, null);
+            return new Recipe(FORMAT, job.fingerprint(), null, job.params(), null, null, null);
         }
         Recipe recipe = Json.read(files.get(id), Recipe.class);
         if (recipe.format() != FORMAT) {
@@ -186,9 +189,6 @@ public final class VersionStore {
         return graphs.computeIfAbsent(new Definition(id, rules), _ -> {
             Recipe recipe = recipe(id);
             Graph declared = codeOf(recipe, rules).graph(recipe.params());
-            if (first.rules() < Rules.SIXTH && !recipe.fingerprint().equals(JobCode.BUILT_IN)) {
-                HiddenFields.tolerateIn(declared.loader());
-            }
             return declared.numbered(Objects.requireNonNullElse(recipe.numbering(), declared.numbering()))
                     .within(first.wiring().extendedBy(declared));
         });
@@ -196,7 +196,16 @@ public final class VersionStore {
 
     /// Never the instance of another version, whose `define` may have kept its parameters in fields.
     JobCode codeOf(Recipe recipe, int rules) {
-        return recipe.jar() == null ? firstCode.forVersion(rules) : load(files.get(mended(recipe.jar())), rules);
+        if (recipe.jar() != null) {
+            return load(files.get(mended(recipe.jar())), hostingOf(recipe), rules);
+        }
+        return recipe.madeUnder() == null
+                ? firstCode.forVersion(rules)
+                : firstCode.origin().load(firstCode.hosting().afterUpgrade(), rules);
+    }
+
+    Hosting hostingOf(Recipe recipe) {
+        return recipe.madeUnder() == null ? Hosting.of(job) : Hosting.of(job).afterUpgrade();
     }
 
     String mended(String jar) {
@@ -250,16 +259,18 @@ public final class VersionStore {
             UpgradesView upgrades, byte @Nullable [] jar, Map<String, String> params, Consent consent, long fromMs) {
         Recipe before = newest(upgrades.versions());
         int rules = rulesAfter(upgrades.versions());
-        JobCode code = jar == null ? codeOf(before, rules) : load(jar, rules);
+        Integer madeUnder = rules < Rules.SIXTH ? null : rules;
+        JobCode code = jar == null ? codeOf(before, rules) : load(jar, hostingOf(before), rules);
         String name = jar == null ? before.jar() : VersionFiles.nameOf(jar);
         Predecessor after = new UpgradeCheck(this, upgrades).predecessor(consent);
-        Recipe unnumbered = new Recipe(FORMAT, code.fingerprint(), name, new TreeMap<>(params), after, null);
+        Recipe unnumbered = new Recipe(FORMAT, code.fingerprint(), name, new TreeMap<>(params), after, null, madeUnder);
         GraphChange change = check(upgrades, unnumbered, code.graph(params), fromMs);
         Numbering numbering = change.next().numbering();
         return new Draft(
                 numbering.equals(change.declared().numbering())
                         ? unnumbered
-                        : new Recipe(FORMAT, code.fingerprint(), name, unnumbered.params(), after, numbering),
+                        : new Recipe(
+                                FORMAT, code.fingerprint(), name, unnumbered.params(), after, numbering, madeUnder),
                 jar,
                 change);
     }
@@ -288,10 +299,9 @@ public final class VersionStore {
         return change;
     }
 
-    private JobCode load(byte[] jar, int rules) {
+    private JobCode load(byte[] jar, Hosting hosting, int rules) {
         try {
-            return JobCode.fromJar(
-                    JobJar.copyOf(new ByteArrayInputStream(jar), scratch), "the jar", Hosting.of(job), rules);
+            return JobCode.fromJar(JobJar.copyOf(new ByteArrayInputStream(jar), scratch), "the jar", hosting, rules);
         } catch (IOException e) {
             throw JobCode.cannotLoad("the jar", e);
         }
