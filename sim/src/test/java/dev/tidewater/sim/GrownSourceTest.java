@@ -1,12 +1,21 @@
 package dev.tidewater.sim;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.coordinator.losses.Recovery;
+import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.ledger.LedgerCodec;
+import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.savepoint.SavepointRun;
 import dev.tidewater.sim.cluster.Node;
+import dev.tidewater.sim.cluster.WorkerNode;
+import dev.tidewater.sim.cluster.World;
+import dev.tidewater.sim.log.Stored;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -80,5 +89,61 @@ class GrownSourceTest {
 
             assertThat(scene.awaitSavepoint().reason()).contains("gained partitions");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1", "2", "3"})
+    void theHaltedJobStopsCleanlyAndStillGoesBack(long seed) throws IOException {
+        try (ResizeLossScene scene = new ResizeLossScene(seed, 1_000)) {
+            scene.passMs(12_000);
+            scene.addPartitions();
+            scene.passMs(3_000);
+
+            for (int stop = 1; stop <= 2; stop++) {
+                assertThat(leftOpenByAStop(scene)).as("stop %d", stop).isEmpty();
+                scene.job().nodes().forEach(Node::start);
+                scene.passMs(10_000);
+                assertThat(scene.problems()).contains("the source in was given more partitions");
+            }
+
+            assertThat(scene.accept(Recovery.GO_BACK)).isEmpty();
+            scene.replace();
+            scene.demandRight();
+        }
+    }
+
+    @Test
+    void aStopIsNotCleanIfRecordsAreLostAsWell() {
+        try (ResizeLossScene scene = new ResizeLossScene(1, 1_000)) {
+            Map<Partition, Long> backup = scene.backUp();
+            scene.passMs(12_000);
+            scene.addPartitions();
+            scene.passMs(3_000);
+            assertThat(scene.lose(ResizeLossScene.Part.SINK, backup)).isTrue();
+
+            assertThat(leftOpenByAStop(scene)).contains(new LaneId(0, 0));
+        }
+    }
+
+    /// Stops the nodes as `down` does, and returns the lanes whose ledgers do not say where all output ends.
+    private static List<LaneId> leftOpenByAStop(ResizeLossScene scene) {
+        scene.job().coordinators().forEach(Node::kill);
+        scene.job().workers().forEach(WorkerNode::cease);
+        scene.await(() -> scene.job().workers().stream().noneMatch(Node::isRunning));
+        World world = scene.job().world();
+        return world.layout().lanes().stream()
+                .filter(lane -> !ledgerOf(world, lane).withOpenOutput().isEmpty())
+                .toList();
+    }
+
+    private static LaneLedger ledgerOf(World world, LaneId lane) {
+        LaneLedger ledger = new LaneLedger(world.layout(), lane);
+        for (Stored stored :
+                world.brokers().partition(world.layout().ledger(lane)).records()) {
+            Stored.Payload record = stored.payload();
+            ledger.apply(LedgerCodec.decode(
+                    requireNonNull(record.key()), requireNonNull(record.value()), LedgerRecord.class));
+        }
+        return ledger;
     }
 }

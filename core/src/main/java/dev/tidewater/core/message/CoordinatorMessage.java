@@ -52,11 +52,14 @@ public sealed interface CoordinatorMessage {
     /// @param accepted what was lost, by which a writer knows the holes that it may pass. Null from a leader of an
     ///     earlier release.
     /// @param setBacksMs the times to which the job has been set back; null likewise
+    /// @param nothingLost true if any halt is only for partitions that a source has gained. False from a leader of
+    ///     an earlier release.
     record LossNotice(
             int acceptances,
             List<LaneId> halted,
             @Nullable List<Sighting> accepted,
-            @Nullable List<Long> setBacksMs) {}
+            @Nullable List<Long> setBacksMs,
+            boolean nothingLost) {}
 
     /// The answer to a [WorkerMessage.ClockReading].
     record AgreedTime(long wallMs) implements CoordinatorMessage {}

@@ -49,7 +49,7 @@ final class LoneWorker {
         long term = LedgerRecord.NO_TERM;
         Queue<CoordinatorMessage> messages = new ArrayDeque<>();
         CoordinatorMessage.LossNotice losses = new CoordinatorMessage.LossNotice(
-                logbook.acceptances(), List.of(), logbook.givenUp(), logbook.setBacksMs());
+                logbook.acceptances(), List.of(), logbook.givenUp(), logbook.setBacksMs(), false);
         messages.add(
                 new CoordinatorMessage.Directions(term, List.of(lane), false, 0, 0, 0, losses, null, null, null, null));
         Link link = new OneWayLink(messages);

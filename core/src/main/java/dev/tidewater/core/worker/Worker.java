@@ -426,11 +426,11 @@ public final class Worker implements AutoCloseable {
     }
 
     /// For a writer that has to stop although it holds bins. Call it in place of [#doWork] from then on, until it
-    /// returns true: its ledgers then say where its output ends, or it has been evicted and they never will.
+    /// returns true: its ledgers then say where its output ends, or they never will, after an eviction or a loss.
     public boolean cease() {
         boolean isDone = true;
         for (LaneWorker lane : lanes) {
-            isDone &= retirement.hasBegun() || witness.stops(lane.id) || lane.cease();
+            isDone &= retirement.hasBegun() || witness.doubts(lane.id) || lane.cease();
         }
         return isDone || context.log().failure() != null || lanes.stream().anyMatch(LaneWorker::isEvicted);
     }

@@ -179,6 +179,13 @@ final class Lookout {
         return logbook.stopped() != null && !context.ledger().state().hasStopped();
     }
 
+    /// Whether no lane has a reason to be halted, other than partitions that a source has gained.
+    boolean hasLostNothing() {
+        return logbook.begun() == null
+                && !hasLostStop()
+                && logbook.open().stream().allMatch(found -> found.lost().added());
+    }
+
     private void findHalted() {
         Set<Partition> lost = new LinkedHashSet<>();
         logbook.open().forEach(found -> lost.add(found.lost().partition()));

@@ -173,7 +173,8 @@ public final class Losses {
                                 .filter(read::contains)
                                 .toList(),
                         lookout.logbook().givenUp(),
-                        lookout.logbook().setBacksMs());
+                        lookout.logbook().setBacksMs(),
+                        lookout.hasLostNothing());
     }
 
     /// The highest term that an exchange's checkpoint names, or any lane if the cluster's ledger has gone back. They

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class LossWitness {
     private final WriterContext context;
     private final Set<LaneId> halted = new HashSet<>();
+    /// Those of them that the leader has halted while a loss was open.
+    private final Set<LaneId> doubted = new HashSet<>();
+
     private @Nullable LossNotice first;
     /// So many of the log's first holes are known to be accepted, and cost a duty cycle nothing more.
     private int acceptedHoles;
@@ -40,6 +43,9 @@ public final class LossWitness {
         first = first == null ? notice : first;
         if (notice.acceptances() == first.acceptances()) {
             halted.addAll(notice.halted());
+            if (!notice.nothingLost()) {
+                doubted.addAll(notice.halted());
+            }
         }
         return notice.acceptances() > first.acceptances();
     }
@@ -60,11 +66,18 @@ public final class LossWitness {
     }
 
     public boolean stops(LaneId lane) {
-        return (!halted.isEmpty() && halted.contains(lane))
-                || (hasSeenLoss()
-                        && losses().stream()
-                                .map(Sighting::partition)
-                                .anyMatch(new LaneLogs(context.layout(), lane)::contains));
+        return (!halted.isEmpty() && halted.contains(lane)) || hasSeenLossIn(lane);
+    }
+
+    /// Whether a lane's logs may have lost records, so that nobody can say where its output ends. A lane that stops
+    /// only because a source has gained partitions has lost none.
+    public boolean doubts(LaneId lane) {
+        return doubted.contains(lane) || hasSeenLossIn(lane);
+    }
+
+    private boolean hasSeenLossIn(LaneId lane) {
+        return hasSeenLoss()
+                && losses().stream().map(Sighting::partition).anyMatch(new LaneLogs(context.layout(), lane)::contains);
     }
 
     /// @param expired what its scans have found missing. The leader halts those lanes too.
