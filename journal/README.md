@@ -120,6 +120,12 @@ All of these are for correctness.
 | [Failures that take days](slow-failures.md) | Idle bins are checkpointed, and pins expire. What it left open was [closed later](long-stops.md). |
 | [New formats in a rolling upgrade](formats.md) | One number for the job, which the leader raises by itself. |
 | [Secrets in mistaken settings](secrets-in-settings.md) | They are refused where they are read, and never quoted. |
+| [Gaps in bridged topics and tables](gaps-in-outside-topics.md) | Readers wait for consent, unless a table can be loaded anew | Correctness |
+| [Offsets that a loss has freed](reused-offsets.md) | One function cuts every stored offset | Correctness |
+| [Copies whose originals are gone](salvaging-copies.md) | The bridge copies them again | Correctness |
+| [Going back past a resize](undoing-a-resize.md) | The former layout is kept, and the resize is undone | Correctness |
+| [Sealing savepoints](sealing-savepoints.md) | One way for all kinds, with landmarks from the cut | Correctness |
+| [Moving a job to another Kafka](moving-a-job.md) | A final savepoint waits for its bridges | Correctness |
 
 ## Job code
 
@@ -142,6 +148,7 @@ All of these are for correctness.
 | [Declared time for bridges](declared-bridge-time.md) | Bins sort bridged records by their own timestamps, within a lateness that the job names. No vote dates a record. |
 | [What declared time left open](bridge-time-remainders.md) | A bridge holds time back for an older job's mirror, waits at disorder in a rolling upgrade, and keeps the order of a topic that brokers stamp. |
 | [Dropping repeats](dropping-repeats.md) | Each id is kept with the time at which it passed. |
+| [JSON that loses nothing](json-loses-nothing.md) | A value is kept whole or refused, and a hidden field is never published | Correctness |
 
 ## Checks and surveys
 
@@ -199,3 +206,5 @@ These entries hold methods and findings more than choices.
 | [400 writers on one machine](many-writers.md) | Every output was right, but 32 cores were too few to count requests, and healthy writers were evicted. |
 | [48 workers on six brokers](six-brokers.md) | Every output was right, with fewer requests. The p99 missed its target, on hosts that took much of the brokers' time. |
 | [0.5.0 timed against 0.4.0](timing-0.5.0.md) | Each run of both releases, in turn, and of Flink. |
+| [One simulated run with every feature](whole-run.md) | It found four bugs where features meet. |
+| [What the fixes of 0.6.0 cost](timing-0.6.0.md) | Each run of both releases, in turn. |
