@@ -6,3 +6,5 @@
 - **Fix.** It reads at the bin's time.
 - **Cost.** None.
 - **Test.** `UpgradedStateTest.aValueIsNotShownOnceAShorterLifeHasEndedIt`
+
+**Still open.** The script that found it still fails. An idle lane that waits for no others answers as of its last record, and no timer is due that would move its time. The question should have the lane ticked to the present. `KeyInspectorTest` has a case that is expected to fail.

@@ -28,6 +28,7 @@ import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.savepoint.SaveOrder;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Signer;
+import dev.tidewater.testing.KnownBug;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -187,5 +188,19 @@ class KeyInspectorTest {
         ask(rig, 0, true);
         rig.pass(400);
         assertThat(rig.leader.keyStates).map(KeyState::values).containsExactly(Map.of("count/count", "1"));
+    }
+
+    @Test
+    @KnownBug(id = "vault-3", failsWith = "the times of the answers")
+    void anIdleLaneGivesNoAnswerFromBeforeTheQuestion() {
+        WorkerRig rig = owning(new Counter());
+        send(rig, 10);
+        rig.pass(400);
+        rig.time.wallMs = 2_000;
+
+        ask(rig, 0, false);
+        rig.pass(400);
+
+        assertThat(rig.leader.keyStates).as("the times of the answers").noneMatch(answer -> answer.timeMs() < 2_000);
     }
 }
