@@ -98,8 +98,9 @@ record Replacement(Deployment job, Dice dice) {
                 old,
                 savepoint.manifest().landmarks(),
                 Allowances.NONE);
-        Map<String, List<Long>> declared = old.spec().startOffsets().keySet().stream().collect(Collectors.toMap(topic -> topic, handover.kafka()::startOffsets));
-// The keys of a compacted sink can never move.
+        Map<String, List<Long>> declared = old.spec().startOffsets().keySet().stream()
+                .collect(Collectors.toMap(topic -> topic, handover.kafka()::startOffsets));
+        // The keys of a compacted sink can never move.
         Sizes first = old.spec().firstSizes();
         int lanes = first.lanes() * dice.between(1, 2);
         int exchangeLanes = first.exchangeLanes() * dice.oneOf(1, 1, 2);
