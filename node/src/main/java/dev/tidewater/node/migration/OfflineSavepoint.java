@@ -65,7 +65,7 @@ public final class OfflineSavepoint {
             if (!CleanStop.unrecorded(layout, kafka).isEmpty()) {
                 throw new UserError("The job is running, or was not stopped cleanly." + ADVICE);
             }
-            try (CheckpointStore whole = cluster.storeOf("")) {
+            try (CheckpointStore whole = CheckpointStore.attach(job.store(cluster.config()))) {
                 if (!StoreToken.isOf(topics, whole, job)) {
                     throw afterLoss("the store was last used with other logs than these");
                 }
