@@ -5,6 +5,7 @@ import dev.tidewater.node.Operator;
 import dev.tidewater.node.config.UserError;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -20,13 +21,21 @@ final class SetTimeBackCommand extends ClusterAction {
     @Option(names = "--yes", description = "Confirms it. It cannot be undone.")
     boolean yes;
 
+    @Option(
+            names = "--give-up",
+            paramLabel = "SINK,...",
+            description = "Goes on although these compacted sinks may have lost their keys' former values. Such keys"
+                    + " are deleted, unless the replay writes to them. The command names the sinks if it needs this.")
+    @Nullable
+    String giveUp;
+
     @Override
     void run(Operator operator) {
         if (!yes) {
             throw new UserError("Nothing has been changed. This command answers all input since the leap again, with"
                     + " corrected times, so consumers get a second answer for it. To go ahead, add --yes.");
         }
-        List<Loss> losses = operator.setTimeBack();
+        List<Loss> losses = operator.setTimeBack(giveUp);
         if (json) {
             sayJsonLines(losses);
         } else {

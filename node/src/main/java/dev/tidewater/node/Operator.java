@@ -137,8 +137,8 @@ public final class Operator {
     }
 
     /// Takes the job back to before its lanes' time leapt, and answers as [#losses] does.
-    public List<Loss> setTimeBack() {
-        return List.of(client.call(post("/api/time/set-back"), Loss[].class));
+    public List<Loss> setTimeBack(@Nullable String giveUp) {
+        return List.of(client.call(post("/api/time/set-back").with("giveUp", giveUp), Loss[].class));
     }
 
     /// Has the job go on after the losses that have been found, and returns all that there have been.

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /// Open bugs that follow a leap of all clocks.
@@ -66,7 +67,7 @@ class OpenClockBugsTest {
             scene.world.scheduler().stepWallClocks(-LEAP_MS);
             scene.sendFor(5);
             scene.pass(10);
-            var mended = scene.leader().setTimeBack(scene.trueMs(), firstAhead);
+            var mended = scene.leader().setTimeBack(scene.trueMs(), firstAhead, Set.of());
             scene.sendFor(30);
             assertThat(mended).isCompleted();
             assertThat(scene.problems()).isEmpty();

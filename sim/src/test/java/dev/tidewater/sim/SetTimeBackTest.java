@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -267,7 +268,7 @@ class SetTimeBackTest {
                     .findFirst()
                     .ifPresent(first -> firstAhead.put(lane, first.offset()));
         }
-        var answer = scene.leader().setTimeBack(presentMs, firstAhead);
+        var answer = scene.leader().setTimeBack(presentMs, firstAhead, Set.of());
         scene.sendFor(20);
         return answer;
     }

@@ -12,6 +12,7 @@ import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.log.Stored;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -202,7 +203,8 @@ class SharedTablesTest {
             scene.sendFor(10);
             assertThat(scene.problems()).anyMatch(problem -> problem.contains("shared tables cannot change"));
 
-            var accepted = scene.leader().setTimeBack(scene.world.scheduler().wallMs(), Map.of(lane, firstAhead));
+            var accepted =
+                    scene.leader().setTimeBack(scene.world.scheduler().wallMs(), Map.of(lane, firstAhead), Set.of());
             scene.sendFor(30);
             long mendedMs = scene.world.scheduler().wallMs();
             scene.sendFor(10);

@@ -15,6 +15,7 @@ import dev.tidewater.api.Sink;
 import dev.tidewater.core.coordinator.losses.FormerValues.Need;
 import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.sim.cluster.Janitor;
 import dev.tidewater.sim.cluster.Setup;
@@ -27,12 +28,14 @@ import dev.tidewater.sim.world.Scheduler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -277,6 +280,37 @@ class WholeRecordsTest {
             assertThat(scene.leader().needOfFormerValues()).isEqualTo(Need.YES);
             scene.await(() -> scene.leader().needOfFormerValues() == Need.NO);
             assertThat(rows(scene, false)).containsExactly("key=first", "key=lost", "key=first");
+        }
+    }
+
+    /// The output is seconds old, but a broker whose clock has leapt takes it for older than the lag.
+    @ParameterizedTest
+    @CsvSource({"1, false", "48, true"})
+    void settingTimeBackNeedsConsentAfterALeapBeyondTheLag(int hours, boolean needsConsent) {
+        try (Scene scene = running("compacted", 1)) {
+            scene.send("key", "first");
+            scene.pass(15);
+            Map<LaneId, Long> firstAhead = Map.of(new LaneId(0, 0), scene.source.end());
+            scene.send("key", "second");
+            scene.pass(1);
+            scene.world.scheduler().stepWallClocks(Duration.ofHours(hours).toMillis());
+            scene.send("key", "ahead");
+            scene.pass(5);
+            scene.world.scheduler().stepWallClocks(-Duration.ofHours(hours).toMillis());
+            scene.pass(15);
+            long nowMs = scene.world.scheduler().wallMs();
+            scene.leader()
+                    .onCompactedTo(Map.of("out", nowMs - Duration.ofDays(1).toMillis()));
+
+            var answer = scene.leader().setTimeBack(nowMs, firstAhead, Set.of());
+            scene.await(answer::isDone);
+            if (needsConsent) {
+                assertThatThrownBy(answer::join).hasMessageEndingWith("--give-up out");
+                assertThat(scene.leader().losses()).isEmpty();
+                answer = scene.leader().setTimeBack(nowMs, firstAhead, Set.of("out"));
+                scene.await(answer::isDone);
+            }
+            assertThat(answer).isCompleted();
         }
     }
 }

@@ -50,6 +50,7 @@ import dev.tidewater.core.model.Moment;
 import dev.tidewater.core.resize.SplicedLog;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -359,8 +360,9 @@ public final class Coordinator implements AutoCloseable {
     /// Takes the job back to before its lanes leapt past the present, and answers as [#losses] does.
     ///
     /// @param firstAhead for each lane of a source, the first offset whose stamp is still in the future
-    public CompletableFuture<List<Loss>> setTimeBack(long presentMs, Map<LaneId, Long> firstAhead) {
-        return leading().setTimeBack(presentMs, firstAhead);
+    public CompletableFuture<List<Loss>> setTimeBack(
+            long presentMs, Map<LaneId, Long> firstAhead, Set<String> givenUp) {
+        return leading().setTimeBack(presentMs, firstAhead, givenUp);
     }
 
     private Leader leading() {

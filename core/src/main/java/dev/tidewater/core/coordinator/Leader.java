@@ -64,6 +64,7 @@ import dev.tidewater.core.model.Layout;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -537,8 +538,8 @@ public final class Leader {
     }
 
     /// See [Coordinator#setTimeBack].
-    CompletableFuture<List<Loss>> setTimeBack(long presentMs, Map<LaneId, Long> firstAhead) {
-        return losses.accept(Leaps.find(context, lanes.values(), loads::aheadMs, presentMs, firstAhead));
+    CompletableFuture<List<Loss>> setTimeBack(long presentMs, Map<LaneId, Long> firstAhead, Set<String> givenUp) {
+        return losses.accept(Leaps.find(context, lanes.values(), loads::aheadMs, presentMs, firstAhead, givenUp));
     }
 
     Upgrader upgrader() {

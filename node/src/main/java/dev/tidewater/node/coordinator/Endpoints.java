@@ -108,7 +108,7 @@ final class Endpoints {
                 post("/api/skip", this::skip, "ids"),
                 post("/api/skip/force", this::forceSkip, "ids", "keepState"),
                 post("/api/retry", this::retry, "ids", "limitMs"),
-                post("/api/time/set-back", _ -> setTimeBack()),
+                post("/api/time/set-back", this::setTimeBack, "giveUp"),
                 get("/api/resize", _ -> loop.view(leader -> leader.resizes().view())),
                 post("/api/resize", this::resize, "lanes", "bins", "exchangeLanes", "exchangeBins"),
                 post(
@@ -219,7 +219,8 @@ final class Endpoints {
                 leader -> CompletableFuture.completedFuture(leader.gaps().accept(topic)));
     }
 
-    private Object setTimeBack() {
+    private Object setTimeBack(Request request) {
+        Set<String> givenUp = request.find("giveUp", Recovery::namesIn).orElse(Set.of());
         long presentMs = loop.view(Coordinator::round).at().wallMs();
         Layout layout = cluster.layout();
         Map<Partition, LaneId> lanes = layout.lanes().stream()
@@ -232,7 +233,7 @@ final class Endpoints {
                     .firstFrom(lanes.keySet().stream().collect(toMap(input -> input, _ -> futureMs)))
                     .forEach((input, offset) -> firstAhead.put(lanes.get(input), offset));
         }
-        return loop.command(leader -> leader.setTimeBack(presentMs, firstAhead));
+        return loop.command(leader -> leader.setTimeBack(presentMs, firstAhead, givenUp));
     }
 
     private Object drain(Request request) {

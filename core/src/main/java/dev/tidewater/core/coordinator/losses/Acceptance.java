@@ -18,7 +18,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
@@ -242,7 +241,7 @@ final class Acceptance {
     }
 
     private Stream<Sighting> leaps() {
-        return recovery instanceof Recovery.SetBack(List<Sighting> leaps) ? leaps.stream() : Stream.empty();
+        return recovery instanceof Recovery.SetBack word ? word.leaps().stream() : Stream.empty();
     }
 
     /// One that was cut short is given again under its number, and replaces what that has left in the ledgers.
@@ -285,18 +284,20 @@ final class Acceptance {
         Way way =
                 own.isWhole() ? new Here(own) : wayBack(losses, damage, remains).orElse(new Here(own));
         if (way instanceof Here) {
-            FormerValues.demand(own.outcome().abandoned(), lookout.compactedToMs(), givenUpSinks(), remains);
+            FormerValues.demand(
+                    own.outcome().abandoned(), lookout.compactedToMs(), leapMs(own), recovery.givenUp(), remains);
         }
         return way;
     }
 
-    /// After a leap, a record's stamp says nothing of its age.
-    private Set<String> givenUpSinks() {
-        return switch (recovery) {
-            case Recovery.GoBack word -> word.givenUp();
-            case Recovery.KeepState word -> word.givenUp();
-            case Recovery.SetBack _ -> lookout.compactedToMs().keySet();
-        };
+    /// How far the clocks may have been ahead at most, given that the lanes leapt after the point.
+    private long leapMs(Resumption resumption) {
+        RestorePoint point = resumption.point();
+        if (!(recovery instanceof Recovery.SetBack word) || point == null) {
+            return 0;
+        }
+        long sinceMs = Math.max(point.takenMs(), context.layout().spec().startMs());
+        return word.reachedMs() - Math.min(sinceMs, context.clock().wallMs());
     }
 
     /// A divergence names bins and offsets that only this layout has.

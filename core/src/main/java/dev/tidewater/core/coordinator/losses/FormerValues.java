@@ -45,16 +45,21 @@ public final class FormerValues {
     }
 
     /// @param compactedToMs for each compacted sink, the time after which Kafka has compacted none of its records
+    /// @param leapMs how far its clocks may have been ahead, so that it has compacted that much more
     /// @throws CompletionException if a sink that is not given up may have lost such values
     static void demand(
-            List<Outcome.Sent> abandoned, Map<String, Long> compactedToMs, Set<String> givenUp, Remains remains) {
+            List<Outcome.Sent> abandoned,
+            Map<String, Long> compactedToMs,
+            long leapMs,
+            Set<String> givenUp,
+            Remains remains) {
         List<String> sinks = abandoned.stream()
                 .filter(sent -> {
                     Long toMs = compactedToMs.get(sent.sink().topic());
                     return toMs != null
                             && remains.first(sent.sink(), sent.offsets().from(), new FirstRecord.Any())
                                             .stampMs()
-                                    <= toMs;
+                                    <= toMs + leapMs;
                 })
                 .map(sent -> sent.sink().topic())
                 .filter(sink -> !givenUp.contains(sink))
@@ -63,7 +68,7 @@ public final class FormerValues {
         if (!sinks.isEmpty()) {
             throw new CompletionException(
                     ("abandoned output is older than the compaction lag of %1$s, so Kafka may have removed the values that it replaced."
-                                    + " Such a key would get a tombstone, unless the replay writes to it. To go on all the same, give `accept-loss` with --give-up %1$s")
+                                    + " Such a key would get a tombstone, unless the replay writes to it. To go on all the same, give the command with --give-up %1$s")
                             .formatted(String.join(",", sinks)),
                     null);
         }

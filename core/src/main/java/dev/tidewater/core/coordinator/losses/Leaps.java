@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
@@ -30,7 +31,8 @@ public final class Leaps {
             Collection<Lane> lanes,
             ToLongFunction<LaneId> aheadMs,
             long presentMs,
-            Map<LaneId, Long> firstAhead) {
+            Map<LaneId, Long> firstAhead,
+            Set<String> givenUp) {
         Predicate<LaneId> isAhead = lane -> aheadMs.applyAsLong(lane) > AgreedClock.TOLERANCE_MS;
         List<Sighting> leaps = new ArrayList<>();
         for (Lane lane : lanes) {
@@ -48,7 +50,8 @@ public final class Leaps {
         if (leaps.isEmpty() || lanes.stream().map(Lane::id).noneMatch(isAhead)) {
             throw new RefusedException(RefusedException.Kind.INVALID, "no lane's time is ahead of the clocks");
         }
-        return new Recovery.SetBack(leaps);
+        long furthestMs = lanes.stream().map(Lane::id).mapToLong(aheadMs).max().orElseThrow();
+        return new Recovery.SetBack(leaps, presentMs + furthestMs, givenUp);
     }
 
     /// Future stamps before a checkpoint that is not ahead have been overruled, or set back already.

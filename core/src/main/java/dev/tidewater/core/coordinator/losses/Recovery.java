@@ -13,9 +13,13 @@ import java.util.stream.Stream;
 public sealed interface Recovery {
     Recovery GO_BACK = new GoBack(Set.of());
 
-    private static Set<String> namesIn(String list) {
+    /// Reads a list with commas.
+    static Set<String> namesIn(String list) {
         return Stream.of(list.split(",", -1)).map(String::strip).collect(Collectors.toUnmodifiableSet());
     }
+
+    /// The topics or partitions that the operator has named with `--give-up`.
+    Set<String> givenUp();
 
     /// From the newest restore point that is whole, so that state follows from the input that is left.
     ///
@@ -30,7 +34,9 @@ public sealed interface Recovery {
     /// From before wrong stamps took some lanes into the future. That may be the job's start.
     ///
     /// @param leaps they become losses only once it is clear that the job can go back so far
-    record SetBack(List<Sighting> leaps) implements Recovery {}
+    /// @param reachedMs the time of the lane that is furthest ahead
+    /// @param givenUp as for [GoBack]
+    record SetBack(List<Sighting> leaps, long reachedMs, Set<String> givenUp) implements Recovery {}
 
     /// With whatever lost input the newest checkpoints hold.
     ///
