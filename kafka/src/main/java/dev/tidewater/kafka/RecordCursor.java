@@ -128,10 +128,15 @@ final class RecordCursor implements LogRecord {
 
     @Override
     public Headers headers() {
-        Headers.Builder all = new Headers.Builder();
         at = headersStart;
+        long count = varint(recordEnd);
+        return count > 0 ? copyHeaders(count) : Headers.NONE;
+    }
+
+    private Headers copyHeaders(long count) {
+        Headers.Builder all = new Headers.Builder();
         Slice part = new Slice();
-        for (long count = varint(recordEnd); count > 0; count--) {
+        for (long left = count; left > 0; left--) {
             read(part, recordEnd);
             String name = new String(part.toArray(), UTF_8);
             read(part, recordEnd);
