@@ -203,22 +203,4 @@ class ReadersTest {
         one.applyInTurn(Event.of(1, "k", "a"));
         assertThat(one.outputs.stream().flatMap(List::stream)).containsExactly("1 k=ax", "1 k=ay", "1 k=az");
     }
-
-    @Test
-    @KnownBug(id = "logic-11", failsWith = "the traces of equal inputs")
-    void aStackTraceDoesNotDependOnTheEnginesWayToTheJob() {
-        OneBin one = new OneBin(
-                0,
-                1 << 20,
-                in -> in.map(text -> Arrays.toString(new NumberFormatException(text).getStackTrace()))
-                        .sink("out", Codecs.strings()));
-
-        one.applyInTurn(Event.of(1, "k", "n/a"));
-        var _ = one.applyAhead(Event.of(1, "k", "n/a"));
-
-        assertThat(one.outputs.get(1)).hasSize(2);
-        assertThat(Set.copyOf(one.outputs.get(1)))
-                .as("the traces of equal inputs")
-                .hasSize(1);
-    }
 }

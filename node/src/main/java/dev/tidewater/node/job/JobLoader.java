@@ -1,5 +1,6 @@
 package dev.tidewater.node.job;
 
+import dev.tidewater.api.graph.Rules;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /// Loads one jar of a job, through its [JobJar] and never by its path.
 ///
 /// The jar's classes and resources come before the engine's, as they do in the job's tests,
-/// except for the API: see [ClassHomes]. Its classes pass through [OrderRewriter] and [DescriptorRewriter].
+/// except for the API: see [ClassHomes]. Its classes pass through [OrderRewriter], [TraceRewriter] and
+/// [DescriptorRewriter].
 final class JobLoader extends URLClassLoader {
     private static final String SERVICES = "META-INF/services/";
 
@@ -30,6 +32,7 @@ final class JobLoader extends URLClassLoader {
     private final CodeSource source;
     private final ClassHomes homes;
     private final OrderRewriter orders;
+    private final boolean cutsTraces;
 
     JobLoader(JobJar jar, ClassLoader engine, int rules) throws IOException {
         super(new URL[] {jar.path().toUri().toURL()}, engine);
@@ -38,6 +41,7 @@ final class JobLoader extends URLClassLoader {
         source = new CodeSource(getURLs()[0], (CodeSigner[]) null);
         homes = new ClassHomes(jar.index(), engine, rules);
         orders = new OrderRewriter(rules);
+        cutsTraces = rules >= Rules.SIXTH;
     }
 
     @Override
@@ -60,7 +64,7 @@ final class JobLoader extends URLClassLoader {
     }
 
     private byte[] rewrite(byte[] classFile) {
-        return DescriptorRewriter.rewrite(orders.rewrite(classFile));
+        return DescriptorRewriter.rewrite(orders.rewrite(cutsTraces ? TraceRewriter.rewrite(classFile) : classFile));
     }
 
     @Override

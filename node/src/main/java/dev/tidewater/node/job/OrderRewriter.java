@@ -53,10 +53,6 @@ final class OrderRewriter {
     /// `Set.of` and `Map.of` have an overload for each size up to this.
     private static final int MOST_LISTED = 10;
 
-    /// No change touches the types on the stack, so the class's own stack maps hold. Making new ones would load
-    /// classes.
-    private static final ClassFile FILES = ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS);
-
     private static final ClassDesc FIXED_ORDER = ClassDesc.of(FixedOrder.class.getName());
     private static final ClassDesc LOOKUPS = ClassDesc.of(FixedOrderLookups.class.getName());
     private static final ClassDesc LENIENT = defineLenient();
@@ -69,28 +65,7 @@ final class OrderRewriter {
     }
 
     byte[] rewrite(byte[] original) {
-        try {
-            ClassModel model = FILES.parse(original);
-            boolean isAffected = StreamSupport.stream(model.constantPool().spliterator(), false)
-                    .anyMatch(entry -> entry instanceof MemberRefEntry member
-                            && (isReplaced(member) || isEnumConstructor(member)));
-            return isAffected
-                    ? FILES.transformClass(model, ClassTransform.transformingMethods(this::rewrite))
-                    : original;
-        } catch (IllegalArgumentException e) {
-            throw new LinkageError("a class file cannot be read: " + e.getMessage(), e);
-        }
-    }
-
-    private void rewrite(MethodBuilder method, MethodElement element) {
-        if (element instanceof CodeModel before) {
-            method.withCode(code -> {
-                before.forEach(each -> rewrite(code, each));
-                before.findAttribute(Attributes.stackMapTable()).ifPresent(code::with);
-            });
-        } else {
-            method.with(element);
-        }
+        return Instructions.replace(original, member -> isReplaced(member) || isEnumConstructor(member), this::rewrite);
     }
 
     private void rewrite(CodeBuilder code, CodeElement element) {
@@ -135,7 +110,7 @@ final class OrderRewriter {
     /// array.
     private static ClassDesc defineLenient() {
         ClassDesc name = ClassDesc.of(FixedOrder.class.getName() + "Overloads");
-        byte[] bytes = FILES.build(name, type -> {
+        byte[] bytes = ClassFile.of().build(name, type -> {
             type.withSuperclass(FIXED_ORDER);
             int flags = ClassFile.ACC_PUBLIC | ClassFile.ACC_STATIC;
             for (int size = 0; size <= MOST_LISTED; size++) {
@@ -153,7 +128,7 @@ final class OrderRewriter {
         ClassDesc name = ClassDesc.of(FixedOrder.class.getName() + "Strict");
         return define(
                 name,
-                FILES.build(
+                ClassFile.of().build(
                         name,
                         strict -> Stream.of(Set.class, Map.class, Collectors.class)
                                 .flatMap(owner -> Stream.of(owner.getDeclaredMethods()))
