@@ -10,3 +10,6 @@
 With a load factor that is no multiple of 1/16, the copy starts in the same order but can grow a few entries later, since the JDK doubles a rounded threshold.
 A view that cannot be traced is refused if the value holds something that it may show. Refusing every such view would have rejected the common `top.subList(0, 10)`, whose list is no part of the value.
 Refusing a copy whose order differs was rejected too: with enums as keys that depends on the process, and so would the rejection. Other hashed collections therefore keep only what Java promises of them.
+
+**In 0.6.0** a `ConcurrentHashMap` and its `newKeySet` keep their capacity too, from rules 6. Their serial form does not tell it, but each split of a spliterator halves the table, so the splits are counted.
+Keys that collide in a `Hashtable` or in a tree of eight or more, and the keys of a `WeakHashMap` or a subclass of `HashMap`, can still come in another order. That order is the same in every process, and Java promises none.

@@ -4,3 +4,12 @@
 - **How it showed.** After the upgrade, a fresh total that was null or had a lambda as its comparator was rejected. A presized `HashSet` changed its order, and a list that two fields shared became two.
 - **Cause.** [jobs-14](jobs-14.md)'s fix copies each fresh total through its codec, as a window's first total always was.
 - **Not changed.** Without the copy, windows count wrongly. It is kept as a cost of that fix, and the changelog has the upgrade step.
+
+## Two fields that share an object
+
+State is stored as a value, so they come back as two, and the manual of every release has said so. Both ways to change that were weighed, and each breaks a job that is right today.
+
+- **Refusing the value** rejects the input of a job that puts one list into two fields and never changes it, such as `new Pair(empty, empty)`.
+- **Keeping the sharing** changes the results of a job that stores `previous = current` and goes on to change `current` at its next event, as the manual allows. Equal values would also get different bytes, and each write would pay for a table of identities.
+
+`SharedFieldsTest` pins the case as a known bug.

@@ -1,5 +1,7 @@
 package dev.tidewater.api.sharing;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Spliterator;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
@@ -13,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /// The order of a `HashMap` or `HashSet` follows from its capacity, which a clone does not keep. The JDK tells that
 /// only to serialization.
 final class HashTables extends ObjectOutputStream {
+    /// What a concurrent map that has no table yet gets by default.
+    private static final int FIRST_SLOTS = 16;
+
     private final ByteArrayOutputStream written;
     private boolean hasBegun;
     private int capacity = -1;
@@ -38,6 +43,28 @@ final class HashTables extends ObjectOutputStream {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /// The same for concurrent maps and their sets too, which the sixth rules added.
+    static @Nullable Supplier<Object> exactBlanksLike(Object object) {
+        if (object instanceof ConcurrentHashMap.KeySetView<?, ?> set && set.getMappedValue() != null) {
+            int entries = entriesFilling(set.spliterator());
+            return () -> ConcurrentHashMap.newKeySet(entries);
+        }
+        if (object instanceof ConcurrentHashMap<?, ?> map && map.getClass() == ConcurrentHashMap.class) {
+            int entries = entriesFilling(map.keySet().spliterator());
+            return () -> new ConcurrentHashMap<>(entries);
+        }
+        return blanksLike(object);
+    }
+
+    /// For how many entries a concurrent map gets a table like that of these keys. Each split halves that table.
+    private static int entriesFilling(Spliterator<?> keys) {
+        int slots = 1;
+        while (keys.trySplit() != null) {
+            slots *= 2;
+        }
+        return (slots == 1 ? FIRST_SLOTS : slots) / 2;
     }
 
     /// Leaves the contents out.

@@ -25,8 +25,8 @@ final class Noted {
     }
 
     /// Notes what else decides how it behaves, and takes too long to find out for every event.
-    void noteCapacity() {
-        blanks = HashTables.blanksLike(object);
+    void noteCapacity(boolean isExact) {
+        blanks = isExact ? HashTables.exactBlanksLike(object) : HashTables.blanksLike(object);
     }
 
     @Nullable

@@ -79,7 +79,7 @@ final class SharedValue<T> implements Handout<T> {
             return new SharedValue<>(value, snapshot, null, rules);
         }
         List<Noted> all = new Survey(value, List.of(), Natures::of).whole();
-        all.forEach(Noted::noteCapacity);
+        all.forEach(noted -> noted.noteCapacity(rules >= Rules.SIXTH));
         return new SharedValue<>(value, all, all, rules);
     }
 

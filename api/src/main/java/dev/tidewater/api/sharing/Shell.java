@@ -47,7 +47,7 @@ record Shell(Object inner, Object outer) {
         if (type.equals("java.util.Collections$AsLIFOQueue") || fields == null || !fields.areFinal()) {
             throw new InstantiationException(type);
         }
-        var blanks = HashTables.blanksLike(container);
+        var blanks = HashTables.exactBlanksLike(container);
         Shell empty = plain(blanks == null ? contents.shellFor(container) : blanks.get());
         return type.startsWith("java.util.ImmutableCollections$")
                 ? new Shell(empty.inner, shielded(empty.inner))

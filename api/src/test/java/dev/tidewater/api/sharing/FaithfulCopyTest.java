@@ -191,11 +191,20 @@ class FaithfulCopyTest {
     }
 
     @Test
-    @KnownBug(id = "copies-1", failsWith = "the copy's order")
     void aConcurrentMapIteratesAsItsOriginal() {
         Map<Integer, Integer> wide = new ConcurrentHashMap<>(1_000);
         wide.putAll(Map.of(3, 0, 17, 0));
 
         assertThat(whole(wide).copy().keySet()).as("the copy's order").containsExactlyElementsOf(wide.keySet());
+    }
+
+    @Test
+    void soDoesAConcurrentSetOfAnyCapacity() {
+        for (int capacity = 1; capacity < 600; capacity += 7) {
+            Set<Integer> original = ConcurrentHashMap.newKeySet(capacity);
+            original.addAll(List.of(515, 3, 17, 258, 35, 130, 64));
+
+            assertThat(whole(original).copy()).isNotSameAs(original).containsExactlyElementsOf(original);
+        }
     }
 }
