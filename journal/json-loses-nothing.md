@@ -30,7 +30,7 @@ Writing more of a key would part it from its stored state, also in a job that is
 | Guess the unit by the size | The same field would be read in two units. |
 | **Read 13 digits, and reject the rest** | Chosen. Those are milliseconds from 2001 to 2286. We first allowed 12 to 14 digits, but `202701080930` and `20270108093000` are times as well. |
 
-A codec of the job's own may keep JSON in state, which the page on migrating even recommends. It has to read the numbers that it has written, so only the codec that the engine makes for a topic is this strict (`TopicInput`).
+A codec of the job's own may keep JSON in state, which the page on migrating even recommends. It has to read the numbers that it has written, so only the codec that the engine makes for a topic is this strict (`TopicCodecs`).
 
 ## What an older job keeps
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.graph.Outgoing;
+import dev.tidewater.api.graph.TopicCodecs;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -31,7 +32,7 @@ public final class Sink<V> {
     <T> Sink(KeyedStream<?, V> stream, String topic, Function<V, T> value, Codec<T> codec) {
         this.stream = stream;
         this.topic = topic;
-        this.contents = new Contents<>(value, codec.forUse(Use.SINK));
+        this.contents = new Contents<>(value, TopicCodecs.ofOutput(codec));
         this.packed = () -> stream.map(this::pack);
     }
 

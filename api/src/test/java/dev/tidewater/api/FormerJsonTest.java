@@ -9,11 +9,13 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidewater.api.graph.FormerJson;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.HiddenFields;
+import dev.tidewater.testing.KnownBug;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Date;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -148,5 +150,42 @@ class FormerJsonTest {
         assertThat(Jsons.read(Aliased.class, "{'old':null,'id':'a'}").id()).isEqualTo("a");
         assertThat(Jsons.read(Aliased.class, "{'id':'a','old':null}").id()).isEqualTo("a");
         assertThat(Jsons.read(Aliased.class, "{'id':null,'old':null}").id()).isNull();
+    }
+
+    record Stop(String name, @Nullable Optional<String> gate) {}
+
+    record Tour(Place start, Stop last, Set<Stop> stops, Map<String, Place> places) {}
+
+    @Test
+    void alsoInARecordOrACollection() {
+        Stop bare = new Stop("a", null);
+        Set<Stop> stops = Set.of(bare, new Stop("b", Optional.of("1")));
+
+        assertThat(Jsons.written(Use.KEY, Tour.class, new Tour(new Place(), bare, stops, Map.of("x", new Place()))))
+                .contains("'last':{", "'gate':null", "'places':{'x':{'zip':null}}");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Jsons.written(
+                        Use.KEY, Tour.class, new Tour(new Place(), bare, stops, Map.of("x", new Attic()))));
+    }
+
+    @Test
+    void aSinksJsonInACodecOfTheJobKeepsItsBytesToo() throws Exception {
+        inJar(FormerJson.KEYS, _ -> {
+            Date day = new Date(1_799_366_400_000L);
+            assertThat(Codecs.encode(Codecs.json(Date.class).forUse(Use.SINK), day))
+                    .asString(UTF_8)
+                    .isEqualTo("1799366400000");
+            assertThat(Jsons.written(Date.class, day)).startsWith("'2027-01-08T00:00:00");
+        });
+    }
+
+    @Test
+    @KnownBug(id = "logic-4", failsWith = "the missing branch")
+    void aMissingOptionalIsEmptyInAnOlderJobToo() throws Exception {
+        inJar(
+                FormerJson.KEYS,
+                _ -> assertThat(Jsons.read(Account.class, "{}").branch)
+                        .as("the missing branch")
+                        .isEmpty());
     }
 }

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.graph.Rules;
-import dev.tidewater.api.graph.TopicInput;
+import dev.tidewater.api.graph.TopicCodecs;
 import java.util.List;
 import java.util.function.Supplier;
 
@@ -16,7 +16,7 @@ final class Jsons {
     static <T> T read(Use use, Class<T> type, String json) {
         return Codecs.decode(
                 use == Use.SOURCE
-                        ? TopicInput.codecOf(Codecs.json(type))
+                        ? TopicCodecs.ofInput(Codecs.json(type))
                         : Codecs.json(type).forUse(use),
                 json.replace('\'', '"').getBytes(UTF_8));
     }
@@ -26,7 +26,14 @@ final class Jsons {
     }
 
     static <T> String written(Use use, Class<T> type, T value) {
-        return new String(Codecs.encode(Codecs.json(type).forUse(use), value), UTF_8).replace('"', '\'');
+        return new String(
+                        Codecs.encode(
+                                use == Use.SINK
+                                        ? TopicCodecs.ofOutput(Codecs.json(type))
+                                        : Codecs.json(type).forUse(use),
+                                value),
+                        UTF_8)
+                .replace('"', '\'');
     }
 
     static <T> String written(Class<T> type, T value) {

@@ -30,8 +30,8 @@ public sealed interface Node {
             Partitioning partitioning)
             implements Node {
         public Source {
-            keyCodec = TopicInput.codecOf(keyCodec);
-            valueCodec = TopicInput.codecOf(valueCodec);
+            keyCodec = TopicCodecs.ofInput(keyCodec);
+            valueCodec = TopicCodecs.ofInput(valueCodec);
         }
 
         public Source with(Bridging other) {
@@ -76,7 +76,7 @@ public sealed interface Node {
         }
 
         public Sink {
-            codec = codec.forUse(Use.SINK);
+            codec = TopicCodecs.ofOutput(codec);
         }
 
         public Sink(int id, int input, String topic, Codec<Object> codec) {

@@ -16,7 +16,7 @@ import dev.tidewater.api.graph.FormerJson;
 import dev.tidewater.api.graph.JsonUses;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.api.graph.StoredJson;
-import dev.tidewater.api.graph.TopicInput;
+import dev.tidewater.api.graph.TopicCodecs;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +29,8 @@ public final class JsonCodec<T> implements Codec<T> {
     /// @param mayBeStored whether a job's own codec may keep the bytes in a key or in state
     private record Variant(int rules, @Nullable Use use, boolean mayBeStored, boolean hasPlainSets, FormerJson former) {
         Variant with(Use other) {
-            return new Variant(rules, other, other == Use.SOURCE && !TopicInput.isAsked(), hasPlainSets, former);
+            boolean mayBeOwn = other == Use.SOURCE || (other == Use.SINK && former != FormerJson.NONE);
+            return new Variant(rules, other, mayBeOwn && !TopicCodecs.isAsked(), hasPlainSets, former);
         }
     }
 

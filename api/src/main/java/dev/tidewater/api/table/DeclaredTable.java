@@ -4,7 +4,7 @@ import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.SharedTable;
 import dev.tidewater.api.graph.Rules;
-import dev.tidewater.api.graph.TopicInput;
+import dev.tidewater.api.graph.TopicCodecs;
 import dev.tidewater.api.guard.Failure;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -36,8 +36,8 @@ public final class DeclaredTable<K, V> extends ComputedView<Map<K, V>> implement
                     "the delay of shared table '%s' is %s, but must be from 2 s to 1 h".formatted(topic, delay));
         }
         this.topic = topic;
-        this.keyCodec = TopicInput.codecOf(keyCodec);
-        this.valueCodec = TopicInput.codecOf(valueCodec);
+        this.keyCodec = TopicCodecs.ofInput(keyCodec);
+        this.valueCodec = TopicCodecs.ofInput(valueCodec);
         this.delayMs = delay.toMillis();
     }
 

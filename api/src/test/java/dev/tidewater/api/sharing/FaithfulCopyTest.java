@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.graph.Rules;
-import dev.tidewater.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.time.DayOfWeek;
 import java.util.ArrayDeque;

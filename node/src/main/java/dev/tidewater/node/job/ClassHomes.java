@@ -66,7 +66,8 @@ final class ClassHomes {
             return hasOwnFormats && isOfCodecs(name, engine) ? Home.COPY : Home.ENGINE;
         }
         if (jar.getJarEntry(path) != null) {
-            boolean isReserved = name.startsWith(FixedOrder.class.getName()) || name.equals(JobTraces.class.getName())
+            boolean isReserved = name.startsWith(FixedOrder.class.getName())
+                    || name.equals(JobTraces.class.getName())
                     || ClassLoader.getPlatformClassLoader().getResource(path) != null;
             return isReserved ? Home.ENGINE : Home.JAR;
         }

@@ -8,16 +8,10 @@ import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 
 import dev.tidewater.api.graph.Rules;
-import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassModel;
-import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
-import java.lang.classfile.CodeModel;
-import java.lang.classfile.MethodBuilder;
-import java.lang.classfile.MethodElement;
 import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -36,7 +30,6 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 
 /// Changes a job's class so that its sets and maps have the same order in every process: its enums get their hash codes
 /// from [FixedOrder], and that class answers its calls for unmodifiable sets and maps. Other classes stay as they are.
@@ -128,13 +121,14 @@ final class OrderRewriter {
         ClassDesc name = ClassDesc.of(FixedOrder.class.getName() + "Strict");
         return define(
                 name,
-                ClassFile.of().build(
-                        name,
-                        strict -> Stream.of(Set.class, Map.class, Collectors.class)
-                                .flatMap(owner -> Stream.of(owner.getDeclaredMethods()))
-                                .filter(method -> REPLACED.contains(
-                                        method.getDeclaringClass().descriptorString() + method.getName()))
-                                .forEach(method -> addStrict(strict, method))));
+                ClassFile.of()
+                        .build(
+                                name,
+                                strict -> Stream.of(Set.class, Map.class, Collectors.class)
+                                        .flatMap(owner -> Stream.of(owner.getDeclaredMethods()))
+                                        .filter(method -> REPLACED.contains(
+                                                method.getDeclaringClass().descriptorString() + method.getName()))
+                                        .forEach(method -> addStrict(strict, method))));
     }
 
     private static void addStrict(ClassBuilder strict, Method method) {

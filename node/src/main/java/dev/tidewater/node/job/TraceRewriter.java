@@ -15,7 +15,8 @@ import java.lang.constant.MethodTypeDesc;
 /// type, since only loading its class would tell whether that is an exception.
 final class TraceRewriter {
     private static final ClassDesc TRACES = ClassDesc.of(JobTraces.class.getName());
-    private static final ClassDesc FRAMES = ClassDesc.of(StackTraceElement.class.getName()).arrayType();
+    private static final ClassDesc FRAMES =
+            ClassDesc.of(StackTraceElement.class.getName()).arrayType();
 
     private TraceRewriter() {}
 
@@ -25,10 +26,15 @@ final class TraceRewriter {
 
     private static void rewrite(CodeBuilder code, CodeElement element) {
         switch (element) {
-            case InvokeInstruction call when reads(call.method()) ->
+            case InvokeInstruction call
+            when reads(call.method()) ->
                 code.with(call).invokestatic(TRACES, "ownOf", MethodTypeDesc.of(FRAMES, FRAMES));
-            case InvokeInstruction call when prints(call.method()) && call.opcode() != Opcode.INVOKESTATIC ->
-                code.dup2().pop().invokestatic(TRACES, "cut", MethodTypeDesc.of(CD_void, CD_Object)).with(call);
+            case InvokeInstruction call
+            when prints(call.method()) && call.opcode() != Opcode.INVOKESTATIC ->
+                code.dup2()
+                        .pop()
+                        .invokestatic(TRACES, "cut", MethodTypeDesc.of(CD_void, CD_Object))
+                        .with(call);
             default -> code.with(element);
         }
     }

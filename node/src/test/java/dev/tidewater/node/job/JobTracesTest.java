@@ -48,8 +48,10 @@ class JobTracesTest {
 
     @SuppressWarnings("unchecked")
     private static Function<Runnable, String> parser(int rules) throws Exception {
-        JobLoader loader = new JobLoader(new JobJar(folder.resolve("job.jar")), JobTracesTest.class.getClassLoader(), rules);
-        return (Function<Runnable, String>) loader.loadClass("Parser").getConstructor().newInstance();
+        JobLoader loader =
+                new JobLoader(new JobJar(folder.resolve("job.jar")), JobTracesTest.class.getClassLoader(), rules);
+        return (Function<Runnable, String>)
+                loader.loadClass("Parser").getConstructor().newInstance();
     }
 
     @Test
