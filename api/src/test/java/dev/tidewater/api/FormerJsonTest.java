@@ -14,6 +14,7 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Date;
 import java.util.Map;
 import java.util.Objects;
@@ -171,7 +172,7 @@ class FormerJsonTest {
     @Test
     void aSinksJsonInACodecOfTheJobKeepsItsBytesToo() throws Exception {
         inJar(FormerJson.KEYS, _ -> {
-            Date day = new Date(1_799_366_400_000L);
+            Date day = Date.from(Instant.ofEpochMilli(1_799_366_400_000L));
             assertThat(Codecs.encode(Codecs.json(Date.class).forUse(Use.SINK), day))
                     .asString(UTF_8)
                     .isEqualTo("1799366400000");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.graph.Rules;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.jar.JarEntry;
@@ -16,8 +17,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /// This class plays the engine, which calls a jar's code by two ways.
 class JobTracesTest {
-    private static final Runnable NOTHING = () -> {};
-
     @TempDir
     static Path folder;
 
@@ -58,23 +57,27 @@ class JobTracesTest {
     void aTraceDoesNotDependOnTheEnginesWayToTheJob() throws Exception {
         Function<Runnable, String> parser = parser(Rules.NEWEST);
 
-        assertThat(parser.apply(NOTHING))
-                .isEqualTo(Optional.of(NOTHING).map(parser).orElseThrow())
+        assertThat(parser.apply(() -> {}))
+                .isEqualTo(Optional.<Runnable>of(() -> {}).map(parser).orElseThrow())
                 .contains("bad amount", "Caused by", "Long.parseLong", "Parser.java:5", "Parser.java:9")
                 .doesNotContain("JobTracesTest");
+    }
+
+    private static void refuse() {
+        throw new IllegalArgumentException("refused");
     }
 
     @Test
     void norOnWhereTheEngineThrew() throws Exception {
         Function<Runnable, String> parser = parser(Rules.NEWEST);
 
-        assertThat(parser.apply(() -> Optional.empty().orElseThrow()))
-                .isEqualTo(parser.apply(() -> Optional.empty().get()))
-                .contains("No value present", "Parser.java:4");
+        assertThat(parser.apply(JobTracesTest::refuse))
+                .isEqualTo(parser.apply(() -> List.of(1).forEach(_ -> refuse())))
+                .contains("refused", "Parser.java:4");
     }
 
     @Test
     void earlierRulesKeepTheWholeTrace() throws Exception {
-        assertThat(parser(Rules.FIFTH).apply(NOTHING)).contains("JobTracesTest");
+        assertThat(parser(Rules.FIFTH).apply(() -> {})).contains("JobTracesTest");
     }
 }
