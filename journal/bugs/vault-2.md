@@ -1,6 +1,19 @@
-# vault-2: a transactional librdkafka producer cannot write after a refused batch
+# vault-2: a transactional librdkafka producer could not write after a refused batch
 
-- **Found by** the outside test of the fixes to backups and brokers. It is open, and 0.5.0 has it too.
-- **How it shows.** Tidewater's broker refuses a record for good, and the producer aborts. Its next transaction gets "not the leader" until it times out.
-- **Likely cause.** The producer goes on with a gap in its sequence. `SequenceGaps` and `FirstBatches` answer so that it never takes a new epoch. A fix must not bring [K2-7](K2-7.md) back.
-- **Test.** `SequenceGapsTest` is expected to fail. It shows the broker's half.
+- **Found by** the outside test of the fixes to backups and brokers. 0.5.0 has it too.
+- **How it showed.** Tidewater's broker refused a record for good, and the producer aborted. Its next transaction got "not the leader" until it timed out.
+- **Cause.** The producer goes on with a gap in its sequence, and takes a new epoch only when it is told of the gap. `SequenceGaps` never told it.
+- **Fix.** A transactional producer is told of the gap when it sends the same batch again with no earlier one before it. `FirstBatches` already notes each producer's earliest batch that is not logged,
+  and a transaction's marker now ends that note. [K2-7](K2-7.md) stays fixed, since only a producer without transactions renumbers a batch. No further place in Kafka is changed: the existing hook gets three more arguments.
+- **Not chosen.** Telling it at once would abort transactions at an ordinary change of leader. Telling it only where this broker refused the batch would fail after a change of leader.
+- **Cost.** A transactional producer that sends a batch twice to a deposed leader gets the error that any Kafka would give it. It used to wait.
+- **Tests.** `SequenceGapsTest`, and `refused-batch` in `experiments/fault-scripts/brokers`.
+
+## Java's producer
+
+- **Found by** a review of the fix for [lanes-1](lanes-1.md), and then shown by the same script.
+- **How it showed.** A new producer's first batch was refused for good, and the batches in flight behind it sometimes timed out.
+- **Cause.** `FirstBatches` had them sent again. The producer took a new epoch, numbered them from 0, and first sent a new batch with the number after theirs.
+  The new epoch replaced the note, so the log took that batch, and the earlier ones were out of sequence for good.
+- **Fix.** When a batch with a new epoch finds a note, the note moves to sequence 0 of that epoch.
+- **Test.** `FirstBatchesTest`. In the script, 60 producers then had no time-out.

@@ -53,7 +53,11 @@ public final class FirstBatches {
     /// A request has either the topic's id and an empty name, or its name and the zero id.
     private record Sender(long producer, Uuid topicId, String topic, int partition) {}
 
-    private record Note(short epoch, int sequence, long arrivedNs) {
+    private record Note(short epoch, int sequence, long arrivedNs, boolean isRepeatInTransaction) {
+        boolean isOf(short producerEpoch, int baseSequence) {
+            return epoch == producerEpoch && sequence == baseSequence;
+        }
+
         /// Sequences have 31 bits, and wrap.
         boolean precedes(RecordBatch batch) {
             return epoch == batch.producerEpoch() && ((batch.baseSequence() - sequence) << 1) > 0;
@@ -92,13 +96,33 @@ public final class FirstBatches {
             for (var partition : topic.partitionData()) {
                 RecordBatch batch = partition.records() instanceof MemoryRecords records ? first(records) : null;
                 if (batch != null && batch.hasProducerId()) {
-                    UNLOGGED.merge(
+                    UNLOGGED.compute(
                             new Sender(batch.producerId(), topic.topicId(), topic.name(), partition.index()),
-                            new Note(batch.producerEpoch(), batch.baseSequence(), nowNs),
-                            (noted, next) -> noted.epoch() > next.epoch() || noted.precedes(batch) ? noted : next);
+                            (_, noted) -> earliest(noted, batch, nowNs));
                 }
             }
         }
+    }
+
+    private static Note earliest(@Nullable Note noted, RecordBatch batch, long nowNs) {
+        if (noted != null && (noted.epoch() > batch.producerEpoch() || noted.precedes(batch))) {
+            return noted;
+        }
+        if (noted != null && noted.epoch() < batch.producerEpoch()) {
+            // The batches that waited have been numbered from 0, and a later one may arrive before them.
+            return new Note(batch.producerEpoch(), 0, nowNs, false);
+        }
+        boolean isRepeat = noted != null && noted.isOf(batch.producerEpoch(), batch.baseSequence());
+        return new Note(batch.producerEpoch(), batch.baseSequence(), nowNs, isRepeat && batch.isTransactional());
+    }
+
+    /// Whether a transactional producer has sent this batch again, with no earlier one before it. It then has none left
+    /// that could fill a gap.
+    static boolean isRepeatInTransaction(long producer, short epoch, int sequence) {
+        return UNLOGGED.entrySet().stream()
+                .anyMatch(each -> each.getKey().producer() == producer
+                        && each.getValue().isOf(epoch, sequence)
+                        && each.getValue().isRepeatInTransaction());
     }
 
     private static @Nullable RecordBatch first(MemoryRecords records) {
@@ -110,11 +134,12 @@ public final class FirstBatches {
     }
 
     /// Kafka calls it under the log's lock, once a leader's or a follower's batches have passed its own checks.
+    /// A marker ends a note too, since no batch of its transaction will come again.
     public static void beforeAppend(UnifiedLog log, MemoryRecords records, AppendOrigin origin) {
         int partition = log.topicPartition().partition();
         Uuid topicId = log.topicId().orElse(Uuid.ZERO_UUID);
         for (RecordBatch batch : records.batches()) {
-            if (batch.hasProducerId() && !batch.isControlBatch()) {
+            if (batch.hasProducerId()) {
                 long producer = batch.producerId();
                 boolean isUnchecked = origin == AppendOrigin.CLIENT
                         && log.producerStateManager().lastEntry(producer).isEmpty();

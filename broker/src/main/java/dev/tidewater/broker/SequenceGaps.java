@@ -1,5 +1,9 @@
 package dev.tidewater.broker;
 
+import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_long;
+import static java.lang.constant.ConstantDescs.CD_short;
+
 import java.io.IOException;
 import java.lang.classfile.instruction.ThrowInstruction;
 import java.lang.constant.ClassDesc;
@@ -15,6 +19,9 @@ import org.apache.kafka.storage.internals.log.RecordValidationException;
 /// order", Kafka's producer concludes that its batch is in no log, and sends it again under a new number. Every client
 /// answers "not the leader" by sending the batch again as it is, so the true leader knows it for a repeat.
 /// See `journal/bugs/K2-7.md`.
+///
+/// A transactional producer that comes back with the same batch is told the truth. It aborts rather than renumbers,
+/// and librdkafka's has no other way to get past a batch that was refused for good.
 public final class SequenceGaps {
     private static final ClassDesc THROWN = ClassDesc.of(RuntimeException.class.getName());
 
@@ -27,16 +34,24 @@ public final class SequenceGaps {
                         "checkSequence",
                         ThrowInstruction.class::isInstance,
                         4,
-                        code -> code.invokestatic(
+                        code -> code.aload(0)
+                                .invokevirtual(
+                                        KafkaPatch.type("ProducerAppendInfo"), "producerId", MethodTypeDesc.of(CD_long))
+                                .iload(1)
+                                .iload(2)
+                                .invokestatic(
                                         ClassDesc.of(SequenceGaps.class.getName()),
-                                        "retriable",
-                                        MethodTypeDesc.of(THROWN, THROWN))
+                                        "answer",
+                                        MethodTypeDesc.of(THROWN, THROWN, CD_long, CD_short, CD_int))
                                 .athrow()));
     }
 
     /// Kafka throws this in place of `gap`. The wrapper has it send the message along, by whose first word Tidewater's
     /// own writer knows the true reason.
-    public static RuntimeException retriable(RuntimeException gap) {
+    public static RuntimeException answer(RuntimeException gap, long producer, short epoch, int sequence) {
+        if (FirstBatches.isRepeatInTransaction(producer, epoch, sequence)) {
+            return gap;
+        }
         return new RecordValidationException(
                 new NotLeaderOrFollowerException(Errors.forException(gap).name() + ": " + gap.getMessage()), List.of());
     }

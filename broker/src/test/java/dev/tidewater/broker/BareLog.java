@@ -3,8 +3,14 @@ package dev.tidewater.broker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.protocol.MessageUtil;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.server.util.KafkaScheduler;
 import org.apache.kafka.storage.internals.checkpoint.CleanShutdownFileHandler;
@@ -34,6 +40,18 @@ final class BareLog {
                 new LogDirFailureChannel(1),
                 !Files.exists(folder) || Files.exists(cleanStop(folder)),
                 Optional.empty());
+    }
+
+    /// Parses a request that has the batch, as a broker does before anything can refuse it. Returns the batch.
+    static MemoryRecords arrive(UnifiedLog log, MemoryRecords batch, short version) {
+        var data = new ProduceRequestData().setAcks((short) -1);
+        data.topicData()
+                .add(new ProduceRequestData.TopicProduceData()
+                        .setName(log.topicPartition().topic())
+                        .setTopicId(log.topicId().orElse(Uuid.ZERO_UUID))
+                        .setPartitionData(List.of(new ProduceRequestData.PartitionProduceData().setRecords(batch))));
+        var _ = ProduceRequest.parse(MessageUtil.toByteBufferAccessor(data, version), version);
+        return batch;
     }
 
     static Path cleanStop(Path folder) {

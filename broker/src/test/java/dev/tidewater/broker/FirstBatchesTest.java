@@ -11,11 +11,8 @@ import java.util.Map;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
-import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +44,7 @@ class FirstBatchesTest {
                 appends.race(2, 0, 1); // The log is no longer empty.
                 appends.race(3, Integer.MAX_VALUE, 0); // The log has forgotten this producer, and the next.
                 appends.append(4, 70);
+                appends.renumberBehindARefusal(5);
             }
             List<String> logged = new ArrayList<>();
             new LogFiles(folder)
@@ -54,7 +52,7 @@ class FirstBatchesTest {
                             0,
                             one -> logged.add(one.firstBatch().producerId() + ":"
                                     + one.firstBatch().baseSequence()));
-            assertThat(logged).containsExactly("1:0", "1:1", "2:0", "2:1", "3:2147483647", "3:0", "4:70");
+            assertThat(logged).containsExactly("1:0", "1:1", "2:0", "2:1", "3:2147483647", "3:0", "4:70", "5:0", "5:1");
         }
 
         /// The first batch arrives while the broker is not ready, and so does not reach the log.
@@ -66,22 +64,29 @@ class FirstBatchesTest {
             append(producer, first); // A repeat.
         }
 
+        /// Java's producer does so once it hears that its first batch is refused for good. It may send a new
+        /// batch before it sends the renumbered ones again.
+        private void renumberBehindARefusal(long producer) throws IOException {
+            var _ = arrive(producer, 0);
+            assertThatThrownBy(() -> append(producer, 1)).isInstanceOf(NotLeaderOrFollowerException.class);
+            assertThatThrownBy(() -> log.appendAsLeader(arrive(producer, (short) 1, 1), 0))
+                    .isInstanceOf(NotLeaderOrFollowerException.class);
+            log.appendAsLeader(arrive(producer, (short) 1, 0), 0);
+            log.appendAsLeader(arrive(producer, (short) 1, 1), 0);
+        }
+
         private void append(long producer, int sequence) throws IOException {
             log.appendAsLeader(arrive(producer, sequence), 0);
         }
 
         private MemoryRecords arrive(long producer, int sequence) {
+            return arrive(producer, (short) 0, sequence);
+        }
+
+        private MemoryRecords arrive(long producer, short epoch, int sequence) {
             MemoryRecords batch = MemoryRecords.withIdempotentRecords(
-                    Compression.NONE, producer, (short) 0, sequence, new SimpleRecord(new byte[1]));
-            var data = new ProduceRequestData().setAcks((short) -1);
-            data.topicData()
-                    .add(new ProduceRequestData.TopicProduceData()
-                            .setName("events")
-                            .setTopicId(log.topicId().orElseThrow())
-                            .setPartitionData(
-                                    List.of(new ProduceRequestData.PartitionProduceData().setRecords(batch))));
-            var _ = ProduceRequest.parse(MessageUtil.toByteBufferAccessor(data, version), version);
-            return batch;
+                    Compression.NONE, producer, epoch, sequence, new SimpleRecord(new byte[1]));
+            return BareLog.arrive(log, batch, version);
         }
     }
 }
