@@ -53,12 +53,36 @@ public final class Savepoint {
                     "The savepoint at %s is partial: it lacks %s/%s. It is still being taken, or has failed."
                             .formatted(store, SavepointManifest.FOLDER, SavepointManifest.NAME));
         }
-        SavepointManifest manifest =
-                SavepointManifest.decode(store.get(SavepointManifest.FOLDER, SavepointManifest.NAME), store);
+        Savepoint named = withManifest(store, SavepointManifest.NAME);
+        List<String> copies = names.stream()
+                .filter(name -> name.startsWith(SavepointManifest.COPY_PREFIX) && !name.endsWith(".tmp"))
+                .toList();
+        if (copies.size() > 1 && !named.hasShares()) {
+            for (String copy : copies) {
+                Savepoint other = withManifest(store, copy);
+                if (other.hasShares()) {
+                    return other;
+                }
+            }
+        }
+        return named;
+    }
+
+    private static Savepoint withManifest(CheckpointStore store, String name) throws IOException {
+        SavepointManifest manifest = SavepointManifest.decode(store.get(SavepointManifest.FOLDER, name), store);
         if (manifest == null) {
-            throw damaged(store, SavepointManifest.FOLDER, SavepointManifest.NAME, "has a wrong checksum");
+            throw damaged(store, SavepointManifest.FOLDER, name, "has a wrong checksum");
         }
         return new Savepoint(store, manifest);
+    }
+
+    private boolean hasShares() throws IOException {
+        try {
+            requireShares();
+            return true;
+        } catch (SavepointException _) {
+            return false;
+        }
     }
 
     public SavepointManifest manifest() {

@@ -43,6 +43,9 @@ public record SavepointManifest(
     static final String CODE_FOLDER = "versions";
     static final String FOLDER = "savepoint";
     static final String NAME = "manifest.json";
+    /// A deposed leader's last write may replace a later savepoint's manifest, so each has a copy under its SHA-256.
+    /// The later savepoint has deleted the earlier one's shares, which tells the two apart.
+    static final String COPY_PREFIX = "copy-";
 
     private record Versioned(int format) {}
 

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.savepoint.Share;
+import dev.tidewater.state.format.Checksums;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.util.List;
@@ -71,7 +72,7 @@ public final class SavepointWriter {
         store.put(CODE_FOLDER, name, out -> out.write(content));
     }
 
-    /// Deletes what abandoned attempts have left, and writes the manifest.
+    /// Deletes what abandoned attempts have left, and writes the manifest after its copy.
     public void seal(SavepointManifest manifest) throws IOException {
         if (!store.list(FOLDER).contains(claim)) {
             throw new SavepointException(store + " is not the place that was claimed, or has been emptied since");
@@ -96,6 +97,7 @@ public final class SavepointWriter {
         }
         byte[] bytes = manifest.encode();
         whole.requireShares(); // A later savepoint in this place deletes them before it becomes whole.
+        store.put(FOLDER, SavepointManifest.COPY_PREFIX + Checksums.sha256(bytes), out -> out.write(bytes));
         store.put(FOLDER, NAME, out -> out.write(bytes));
     }
 

@@ -7,7 +7,6 @@ import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.core.savepoint.SavedStage;
 import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.state.store.CheckpointStore;
-import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -51,7 +50,6 @@ class DeposedSealerTest {
     }
 
     @Test
-    @KnownBug(id = "backup-19", failsWith = "is missing")
     void itsLastWriteDoesNotReplaceTheLaterManifest() throws IOException {
         CheckpointStore paused = (CheckpointStore) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {CheckpointStore.class}, (_, method, arguments) -> {
