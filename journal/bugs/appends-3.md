@@ -21,4 +21,13 @@ The defect is Kafka's, and leaves no trace, so Tidewater now refuses what it can
 | When is it refused? | At the batch. | Refusing at `create` would stop every job on those versions, though most have no transactions. |
 | How are own brokers told? | They show a setting that is passed on their command line. `broker-quorum` counts too, for those of 0.4.0. | A line in `server.properties` would also vouch for a stock Kafka that is started with that file. |
 
-The brokers are asked every 5 s while transactions are read, and never otherwise. One that cannot be reached is judged when it answers.
+The brokers are asked every 5 s while transactions are read, and never otherwise.
+
+## A broker that does not answer
+
+One sound broker used to vouch for another that had never answered, and a verdict stood however old it was. Now every live broker must have answered as sound. An answer is forgotten when its broker leaves
+the cluster, and after ten seconds without a question. The cost is that transactions wait for a live broker that a node cannot reach, and for one round of questions after a quiet spell.
+`OtherKafkasTest.aSoundBrokerDoesNotVouchForASilentOne` shows it.
+
+A faulty broker that dropped a marker and left before the node read that transaction cannot be found. Neither a marker nor the metadata that clients get says which version a past coordinator ran,
+and the log equals that of a producer whose two transactions were one. The only rule that covers it refuses every transaction on every Kafka.

@@ -40,7 +40,8 @@ class SequenceGapsTest {
         static void check(Path folder) throws Exception {
             try (UnifiedLog log = BareLog.open(folder, Map.of("max.message.bytes", "1000"))) {
                 append(log, inTransaction(0, 1));
-                assertThatThrownBy(() -> append(log, inTransaction(1, 5000))).isInstanceOf(RecordTooLargeException.class);
+                assertThatThrownBy(() -> append(log, inTransaction(1, 5000)))
+                        .isInstanceOf(RecordTooLargeException.class);
                 for (int attempt = 0; attempt < 3; attempt++) {
                     assertIsToComeAgain(log, inTransaction(2, 1)); // For all the broker knows, the gap may be filled.
                 }

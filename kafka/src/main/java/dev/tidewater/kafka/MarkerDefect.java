@@ -2,17 +2,21 @@ package dev.tidewater.kafka;
 
 import static dev.tidewater.kafka.LoopTime.SECOND;
 
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// Finds out whether the brokers may drop a transaction's marker (KAFKA-20734). The transaction's records would then
 /// take the outcome of their producer's next one, and nothing in the log would show it.
 ///
-/// Any broker can be a transaction's coordinator, so each is asked. That happens only while transactions are read.
+/// Any broker can be a transaction's coordinator, so each live one must answer. They are asked only while
+/// transactions are read.
 final class MarkerDefect {
     enum Verdict {
         ABSENT,
@@ -24,6 +28,8 @@ final class MarkerDefect {
             + " outcome (KAFKA-20734). If your brokers have the fix, set kafka." + KafkaConfig.BROKER_KEEPS_MARKERS
             + " = true and restart the workers and the coordinators";
 
+    private static final Logger LOG = LoggerFactory.getLogger(MarkerDefect.class);
+
     /// The first level of `metadata.version` that only Kafka 4.3 and later support. None of those is known to be sound.
     private static final int KAFKA_4_3 = 30;
 
@@ -33,10 +39,12 @@ final class MarkerDefect {
     private final Routes routes;
     private final LoopTime time;
     private final boolean isRuledOut;
-    /// A broker that has been tried, and has never answered, is [Verdict#UNKNOWN].
-    private final Map<Integer, Verdict> byBroker = new HashMap<>();
+    /// The brokers that have answered as sound, and have been live ever since.
+    private final Set<Integer> sound = new HashSet<>();
 
-    private Verdict verdict = Verdict.UNKNOWN;
+    /// A transaction that a faulty broker has ended stays in doubt when that broker is gone.
+    private boolean hasMetFaulty;
+
     private long dueNs;
 
     MarkerDefect(Routes routes, LoopTime time) {
@@ -49,11 +57,19 @@ final class MarkerDefect {
         if (isRuledOut) {
             return Verdict.ABSENT;
         }
+        Map<Integer, Broker> live = routes.brokersById();
+        sound.retainAll(live.keySet());
         if (time.nowNs() >= dueNs) {
+            if (time.nowNs() >= dueNs + INTERVAL_NS) {
+                sound.clear(); // Nobody has watched them meanwhile.
+            }
             dueNs = time.nowNs() + INTERVAL_NS;
-            routes.brokersById().forEach(this::askVersion);
+            live.forEach(this::askVersion);
         }
-        return verdict;
+        if (hasMetFaulty) {
+            return Verdict.PRESENT;
+        }
+        return !live.isEmpty() && sound.containsAll(live.keySet()) ? Verdict.ABSENT : Verdict.UNKNOWN;
     }
 
     private void askVersion(int id, Broker broker) {
@@ -64,7 +80,7 @@ final class MarkerDefect {
                     if (isFaultyVersion(answer)) {
                         askIfMended(id, broker);
                     } else {
-                        note(id, Verdict.ABSENT);
+                        note(id, true);
                     }
                 },
                 () -> onSilence(id)));
@@ -80,7 +96,7 @@ final class MarkerDefect {
         broker.settings.submit(new Call<>(
                 Api.SETTINGS,
                 BrokerLimits.request(id, List.of(KafkaConfig.BROKER_KEEPS_MARKERS)),
-                answer -> note(id, hasSetting(answer) ? Verdict.ABSENT : Verdict.PRESENT),
+                answer -> note(id, hasSetting(answer)),
                 () -> onSilence(id)));
     }
 
@@ -91,17 +107,16 @@ final class MarkerDefect {
     }
 
     private void onSilence(int id) {
-        note(id, byBroker.getOrDefault(id, Verdict.UNKNOWN));
+        if (!sound.contains(id)) {
+            LOG.warn("Transactions are not read until broker {} has told its version, or has left the cluster.", id);
+        }
     }
 
-    /// A transaction that a faulty broker has ended stays in doubt when that broker is gone.
-    private void note(int id, Verdict found) {
-        byBroker.put(id, found);
-        if (verdict == Verdict.PRESENT || found == Verdict.PRESENT) {
-            verdict = Verdict.PRESENT;
-        } else if (byBroker.keySet().containsAll(routes.brokersById().keySet())
-                && byBroker.containsValue(Verdict.ABSENT)) {
-            verdict = Verdict.ABSENT;
+    private void note(int id, boolean isSound) {
+        if (isSound) {
+            sound.add(id);
+        } else {
+            hasMetFaulty = true;
         }
     }
 }

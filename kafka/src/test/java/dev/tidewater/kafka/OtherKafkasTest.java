@@ -34,7 +34,6 @@ class OtherKafkasTest {
     private final List<ScriptedBroker> cluster = new CopyOnWriteArrayList<>();
 
     @Test
-    @KnownBug(id = "appends-3", failsWith = "the verdict while a broker has never answered")
     void aSoundBrokerDoesNotVouchForASilentOne() throws IOException {
         try (ScriptedBroker sound = new ScriptedBroker(cluster, BELIEF);
                 ScriptedBroker silent = new ScriptedBroker(cluster, BELIEF)) {
