@@ -138,6 +138,7 @@ public final class CuriousJob implements Job {
                     Stream.of("d", "c", "b", "a").collect(toUnmodifiableMap(key -> key, String::length)),
                     Stream.of(List.of("c", "b", "a")).map(Set::copyOf).toList(),
                     pair.apply("b", "a"));
+            case "stored" -> stored();
             case "refusals" -> words(
                     refusal(() -> Set.of("a", "a")),
                     refusal(() -> Map.of("a", 1, "a", 2)),
@@ -160,5 +161,12 @@ public final class CuriousJob implements Job {
         } catch (RuntimeException e) {
             return e.getClass().getSimpleName().replace("Exception", "");
         }
+    }
+
+    record Held(Set<String> set, Map<String, Integer> map) {}
+
+    private static String stored() {
+        var codec = Codecs.json(Held.class).forUse(dev.tidewater.api.Use.STORED);
+        return "" + Codecs.decode(codec, Codecs.encode(codec, new Held(Set.of("b", "a"), Map.of("z", 1))));
     }
 }

@@ -71,7 +71,8 @@ record ProtobufCodec<T extends Message>(
     @Override
     public T decode(byte[] bytes, int offset, int length) {
         try {
-            return parser.parseFrom(bytes, offset, length);
+            return parser.parseFrom(
+                    bytes, offset, rules >= Rules.SIXTH ? ProtobufKeys.plainLength(bytes, offset, length) : length);
         } catch (InvalidProtocolBufferException e) {
             String reason = "not a " + type() + ": " + e.getMessage();
             throw Unreadable.because(reason, e, bytes, offset, length);

@@ -43,7 +43,11 @@ record ProtobufKeys<K>(Codec<K> plain) implements Codec<K> {
 
     @Override
     public K decode(byte[] bytes, int offset, int length) {
-        boolean isOfDefaults = Arrays.equals(bytes, offset, offset + length, DEFAULTS, 0, DEFAULTS.length);
-        return plain.decode(bytes, offset, isOfDefaults ? 0 : length);
+        return plain.decode(bytes, offset, plainLength(bytes, offset, length));
+    }
+
+    /// How many of these bytes are the message. A sink has such keys too, so any topic may.
+    static int plainLength(byte[] bytes, int offset, int length) {
+        return Arrays.equals(bytes, offset, offset + length, DEFAULTS, 0, DEFAULTS.length) ? 0 : length;
     }
 }

@@ -28,5 +28,9 @@ class ProtobufKeysTest {
         assertThat(tester.output("keyed", HOURS, Codecs.strings()))
                 .map(each -> each.key().getValue() + ": " + each.value())
                 .containsExactlyInAnyOrder("0: 1", "1: 1", "0: 2");
+        assertThat(tester.output("keyed", HOURS, Codecs.strings()))
+                .map(each -> each.key())
+                .as("the keys as another job reads them")
+                .containsOnly(Int32Value.of(0), Int32Value.of(1));
     }
 }

@@ -71,6 +71,7 @@ class HostingTest {
             set             | [f, e, d, c, b, a] [b, a] [k, j, i, h, g, f, e, d, c, b, a] [z, y, x, w]
             map             | {d=1, c=2, b=3, a=4} {z=1, y=2, x=3} {r=1, q=2, p=3}
             collected       | [d, c, b, a] {d=1, c=1, b=1, a=1} [[c, b, a]] [b, a]
+            stored          | Held[set=[b, a], map={z=1}]
             refusals        | IllegalArgument IllegalArgument NullPointer NullPointer IllegalState UnsupportedOperation
             """)
     void aJobFindsWhatItsJarHolds(String question, String answer) {
