@@ -16,7 +16,14 @@ It reads nothing if no original is missing.
 ## Copies of lost records
 
 If the bridged partition has gone back too, a stale copy may be that of a lost record, which must not count. With kept state, the operator has said where the new records begin.
-Otherwise a copy counts if a restore point's landmark proves that its offset has survived, or if the next record that the partition still has equals its own copy.
+Otherwise the leader compares the copies with the records that are left, from the last landmark that holds (`Survivors`). A log loses its tail, so the cut lies after the last record that equals its copy, and no later than the first that differs.
 
-That leaves the removed records after the last such proof. A record that survived and was compacted looks just like a lost one whose offset went to a new record that was compacted. We leave them out.
-If retention has removed them, the bridge first waits for consent. The leader epochs of the brokers might tell more, and we have not tried that.
+Between those two, a record that survived and was removed looks just like a lost one whose offset went to a new record that was removed.
+
+| Option | Verdict |
+|---|---|
+| Leave those copies out | We did this at first, in each ferry. It lost surviving input in silence. |
+| Count them | A producer that sends a lost record again would have it count twice. |
+| Go by the brokers' leader epochs | Not built. A broker that gets an old disk uses its epochs again. |
+| Have the ferry wait for `accept-gap` | Not built. The operator could only consent to the loss, and not prevent it. |
+| **Refuse until the operator gives `--input-from`** | Chosen. The result is stored with the `Salvage`, so later compaction changes nothing, and ferries no longer compare anything. |

@@ -39,7 +39,8 @@ final class AcceptLossCommand extends ClusterAction {
             paramLabel = "PARTITION=OFFSET,...",
             description =
                     "With --keep-state, the offset to which each of the producers' partitions went back, as in"
-                            + " orders-0=5373. Write `end` if they have sent nothing since, and `start` if all records are new. A topic's name stands for all of its partitions.")
+                            + " orders-0=5373. Write `end` if they have sent nothing since, and `start` if all records are new. A topic's name stands for all of its partitions."
+ + " Without --keep-state, it counts only for the bridged partitions for which the command asks.")
     @Nullable
     String inputFrom;
 
@@ -63,10 +64,6 @@ final class AcceptLossCommand extends ClusterAction {
 
     @Override
     void run(Operator operator) {
-        if (inputFrom != null && !keepState) {
-            throw new UserError(
-                    "--input-from goes only with --keep-state. Going back to a restore point needs no offsets.");
-        }
         if (counts) {
             listCounts(operator);
             return;

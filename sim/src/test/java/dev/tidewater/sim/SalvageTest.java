@@ -1,5 +1,10 @@
 package dev.tidewater.sim;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Set;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -85,9 +90,21 @@ class SalvageTest {
         scene.pass(10);
         send(1, 5);
         Cleaner.compact(scene.source);
-        assertThat(countAfterAcceptance())
-                .as("the first three, and the last of the new ones")
-                .isEqualTo(4);
+        assertThatThrownBy(scene::acceptLosses).hasMessageContaining("offsets 3 to 6 of in-0");
+ assertThat(countAfter(new Recovery.GoBack(Set.of(), Map.of("in", 0L)))).as("the first three, and the last of the new ones").isEqualTo(4); }
+
+    @Test
+    void nobodyIsAskedIfTheRecordsOnBothSidesOfTheLossAreLeft() {
+        send(0, 3);
+        long end = scene.source.end();
+        send(0, 4);
+        scene.pass(5);
+        scene.world.brokers().goBack(scene.source, end);
+        scene.pass(10);
+        scene.send("once", "new");
+        send(1, 5);
+        Cleaner.compact(scene.source);
+        assertThat(countAfterAcceptance()).as("the first three, and two new ones").isEqualTo(5);
     }
 
     @Test
@@ -103,18 +120,19 @@ class SalvageTest {
         assertThat(countAfterAcceptance()).as("the one new record that is left").isEqualTo(1);
     }
 
-    @Test
-    @KnownBug(id = "leads-1", failsWith = "expected: 4")
-    void alsoIfNoSurvivorFollowsThem() {
+    /// Both cases leave the same records in the topic and in the lanes.
+    @ParameterizedTest
+    @CsvSource({"3, 1, 4", "0, 4, 1"})
+    void theOperatorIsAskedIfNoSurvivorFollowsThem(long end, int newRecords, int count) {
         send(0, 3);
-        long end = scene.source.end();
         send(1, 1);
         scene.pass(5);
         scene.world.brokers().goBack(scene.source, end);
         scene.pass(10);
-        send(0, 1);
+        send(0, newRecords);
         Cleaner.compact(scene.source);
-        assertThat(countAfterAcceptance()).isEqualTo(4);
+        assertThatThrownBy(scene::acceptLosses).hasMessageContainingAll("offsets 0 to 2 of in-0", "--input-from in-0=OFFSET");
+        assertThat(countAfter(new Recovery.GoBack(Set.of(), Map.of("in-0", end)))).isEqualTo(count);
     }
 
     @Test
@@ -170,10 +188,12 @@ class SalvageTest {
         scene.world.scheduler().runFor(100 * Scheduler.MS);
     }
 
-    /// It asks with one more record, which it leaves out.
     private int countAfterAcceptance() {
-        scene.pass(10);
-        scene.acceptLosses();
+ return countAfter(Recovery.GO_BACK);
+ }
+
+    /// It asks with one more record, which it leaves out.
+ private int countAfter(Recovery recovery) { scene.pass(10); scene.acceptLosses(recovery);
         scene.send(keyOf(0), "probe");
         scene.pass(20);
         assertThat(scene.output().getLast()).startsWith("probe ");

@@ -325,7 +325,7 @@ public final class Ferry implements AutoCloseable {
 
     private LogReader read(Partition partition, long offset, OutsideReader.Guide guide) {
         OutsideReader originals = new OutsideReader(log, partition, offset, null, guide);
-        return stale == null ? originals : new SalvagingReader(originals, partition.index(), isKeyless, stale);
+        return stale == null ? originals : new SalvagingReader(originals, partition.index(), stale);
     }
 
     private void copy(int partition, LogRecord original) {

@@ -15,14 +15,22 @@ import java.util.stream.Stream;
 /// @param from the offsets to which it went back. It begins anew in a partition that has none.
 /// @param copies for each home lane, the offsets among which they lie
 /// @param ends where the bridged partitions ended then
-/// @param doubts one for each loss in the bridged topic after which nobody has said where the new records begin
+/// @param doubts one for each loss in the bridged topic after which the job went back
 public record Salvage(
         int rollback, Map<Integer, Long> from, List<Offsets> copies, List<Long> ends, List<Doubt> doubts) {
-    /// A copy from before the rollback may be that of a lost record, if its original had this offset or a later one.
+    /// A copy from before the rollback is that of a lost record, if its original had this offset or a later one.
     public record Doubt(int rollback, int partition, long from) {}
 
     long end(int partition) {
         return partition < ends.size() ? ends.get(partition) : 0;
+    }
+
+    /// The copy of a lost record must not count, since its producer may send it again.
+    boolean trusts(StaleCopy copy) {
+        return doubts.stream()
+                .noneMatch(doubt -> doubt.partition() == copy.origin().lane().index()
+                        && doubt.from() <= copy.offset()
+                        && copy.rollback() < doubt.rollback());
     }
 
     boolean isPassedBy(Map<Integer, Long> offsets) {

@@ -236,6 +236,12 @@ final class StaleCopies implements AutoCloseable {
             return null;
         }
 
+        /// Frees all copies that are held. It must not be asked again.
+        void forget() {
+            found.clear();
+            held.clear();
+        }
+
         private void take(List<StaleCopy> copies) {
             copies.stream()
                     .filter(copy -> copy.origin().lane().index() == partition)

@@ -5,14 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tidewater.core.coordinator.frontier.Aggregator;
+import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Loss;
 import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /// What is known of losses and of the time outlives a term.
@@ -56,6 +61,26 @@ class ChangeOfLeaderTest {
     }
 
     @Test
+    void soDoesItWhileEachLaneHasOneFile() {
+        Rig old = new Rig(
+                new Layout(rig.layout.graph(), new JobSpec(4, 240, 2, 8, "secret", Map.of(), Formats.FIFTH)),
+                CoordinatorSettings.DEFAULT.withStandbys(0));
+        old.startCoordinator("c0");
+        old.startWriter("w0").format = Formats.FIFTH;
+        old.run(10_000);
+        Logbook.LanePage own = pageOf(old);
+        var _ = old.logbook.write(
+                new Logbook.LanePage(own.lane(), 0, List.of(seen), own.ledger(), own.footing(), own.holders(), null));
+        old.startWriter("w1").format = Formats.FIFTH;
+        old.kill("w0");
+        old.run(10_000);
+
+        assertThat(pageOf(old).edition()).isNull();
+        assertThat(pageOf(old).holders()).isNotEqualTo(own.holders());
+        assertThat(pageOf(old).sightings()).containsExactly(seen);
+    }
+
+    @Test
     void aPageThatLandsLateReplacesNothing() {
         Logbook.LanePage late = page();
         rig.startWriter("w2");
@@ -82,6 +107,10 @@ class ChangeOfLeaderTest {
     }
 
     private Logbook.LanePage page() {
+        return pageOf(rig);
+    }
+
+    private static Logbook.LanePage pageOf(Rig rig) {
         return requireNonNull(new Logbook(rig.logbook.read().join()).page(new LaneId(0, 1)));
     }
 }

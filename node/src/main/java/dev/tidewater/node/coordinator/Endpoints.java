@@ -200,14 +200,9 @@ final class Endpoints {
 
     private Object acceptLosses(Request request) {
         boolean keepsState = flag(request, "keepState");
-        if (!keepsState && request.query().containsKey("inputFrom")) {
-            throw new RefusedException(RefusedException.Kind.INVALID, "inputFrom goes only with keepState=true");
-        }
-        Recovery.KeepState word =
-                request.find("inputFrom", Recovery.KeepState::parse).orElse(new Recovery.KeepState(Map.of()));
-        Recovery recovery = keepsState
-                ? request.find("giveUp", word::givingUp).orElse(word)
-                : request.<Recovery>find("giveUp", Recovery.GoBack::givingUp).orElse(Recovery.GO_BACK);
+        Map<String, Long> inputFrom = request.find("inputFrom", text -> Recovery.KeepState.parse(text).inputFrom()).orElse(Map.of());
+        Set<String> givenUp = request.find("giveUp", Recovery::namesIn).orElse(Set.of());
+        Recovery recovery = keepsState ? new Recovery.KeepState(inputFrom, givenUp) : new Recovery.GoBack(givenUp, inputFrom);
         long after = request.find("after", Values::count).orElse(Long.MAX_VALUE);
         new ExtensionGuard(cluster).beforeAcceptance();
         return loop.command(leader -> leader.acceptLosses(recovery, after));

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,12 +26,23 @@ import org.jspecify.annotations.Nullable;
 ///
 /// A leader may have been deposed without knowing it, so each page is a new file. It deletes only pages that it has
 /// read or written, whose landmarks it has therefore checked or kept.
+///
+/// Before format 6 each lane has one file, so it reads that first and keeps any later landmarks in it.
 final class LogbookPages {
-    private record Writing(Logbook.Page page, CompletableFuture<?> written, Runnable then) {}
+    /// A page that cannot be read within this time is replaced all the same, since it may be damaged.
+    private static final long READ_PATIENCE_MS = 1_000;
+
+    private sealed interface Step {}
+
+    private record Reading(
+            Logbook.LanePage page, CompletableFuture<Optional<Logbook.Entry>> stored, long giveUpMs, Runnable then)
+            implements Step {}
+
+    private record Writing(Logbook.Page page, CompletableFuture<?> written, Runnable then) implements Step {}
 
     private final CoordinatorContext context;
     private final Logbook logbook;
-    private final Map<String, Writing> writing = new LinkedHashMap<>();
+    private final Map<String, Step> writing = new LinkedHashMap<>();
     private final List<CompletableFuture<?>> deleting = new ArrayList<>();
     private final long term;
 
@@ -85,6 +97,8 @@ final class LogbookPages {
         Logbook.Page newest = logbook.pages().newest(content.subject());
         if (!evenIfSame && newest != null && newest.as(null).equals(content)) {
             writing.put(content.subject(), new Writing(newest, CompletableFuture.allOf(), then));
+        } else if (context.ledger().state().format() < Formats.SIXTH && content instanceof Logbook.LanePage own) {
+            writing.put(own.subject(), read(own, then));
         } else {
             Logbook.Page page = context.ledger().state().format() < Formats.SIXTH
                     ? content
@@ -119,14 +133,39 @@ final class LogbookPages {
 
     void advance() {
         deleting.removeIf(CompletableFuture::isDone);
-        writing.values().removeIf(each -> {
-            boolean isDone = each.written().isDone();
-            if (isDone) {
-                logbook.add(each.page());
-                each.then().run();
+        writing.replaceAll((_, step) -> step instanceof Reading reading ? replace(reading) : step);
+        writing.values().removeIf(step -> {
+            if (step instanceof Writing(var page, var written, var then) && written.isDone()) {
+                logbook.add(page);
+                then.run();
+                return true;
             }
-            return isDone;
+            return false;
         });
+    }
+
+    private Reading read(Logbook.LanePage own, Runnable then) {
+        return new Reading(
+                own, context.logbook().read(own.name()), context.clock().nowMs() + READ_PATIENCE_MS, then);
+    }
+
+    private Step replace(Reading reading) {
+        long lateMs = context.clock().nowMs() - reading.giveUpMs();
+        if (lateMs > READ_PATIENCE_MS) { // This leader was paused, so what it has read may be out of date.
+            reading.stored().cancel(false);
+            return read(reading.page(), reading.then());
+        }
+        if (lateMs >= 0) {
+            reading.stored().complete(Optional.empty());
+        }
+        if (!reading.stored().isDone()) {
+            return reading;
+        }
+        Logbook.LanePage own = reading.page();
+        Logbook.Page both = reading.stored().join().orElse(null) instanceof Logbook.Page other
+                ? own.withLaterSightingsOf(other)
+                : own;
+        return new Writing(own, context.logbook().write(both), reading.then());
     }
 
     boolean isIdle() {
@@ -134,7 +173,12 @@ final class LogbookPages {
     }
 
     void close() {
-        writing.values().forEach(each -> each.written().cancel(false));
+        for (Step step : writing.values()) {
+            switch (step) {
+                case Reading each -> each.stored().cancel(false);
+                case Writing each -> each.written().cancel(false);
+            }
+        }
         deleting.forEach(each -> each.cancel(false));
     }
 }

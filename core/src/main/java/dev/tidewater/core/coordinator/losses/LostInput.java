@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /// The partitions that lanes read and that have lost records, with the offsets where their new records begin.
 ///
@@ -47,7 +46,7 @@ record LostInput(
                 .filter(lane -> !input.isDerived(lane))
                 .flatMap(input::readBy)
                 .distinct()
-                .filter(each -> input.declared(each) == null)
+                .filter(each -> input.word.inputFrom(each) == null)
                 .map(each -> each + "=OFFSET")
                 .toList();
         if (!lacking.isEmpty()) {
@@ -87,7 +86,7 @@ record LostInput(
 
     /// No record before this offset has come since the loss. `end` says that only of producers' records.
     long survivedTo(Partition input) {
-        boolean isEnd = Objects.equals(declared(input), Recovery.KeepState.END) && !isCopiedTo(input);
+        boolean isEnd = Objects.equals(word.inputFrom(input), Recovery.KeepState.END) && !isCopiedTo(input);
         return isEnd ? lastSealed(input) : newFrom(input);
     }
 
@@ -166,17 +165,12 @@ record LostInput(
 
     long newFrom(Partition input) {
         long end = remains.end(input);
-        Long declared = declared(input);
+        Long declared = word.inputFrom(input);
         long from = declared != null ? declared : lastSealed(input);
         if (from > end && from != Recovery.KeepState.END) {
             throw refusal("%s ends at offset %d, so its new records cannot begin at %d".formatted(input, end, from));
         }
         return remains.firstFrom(input, Math.min(from, end));
-    }
-
-    private @Nullable Long declared(Partition input) {
-        Long own = word.inputFrom().get(input.toString());
-        return own != null ? own : word.inputFrom().get(input.topic());
     }
 
     Stream<Partition> readBy(LaneId lane) {

@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.losses;
 
+import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +9,7 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// How an operator has the job go on after its losses.
 public sealed interface Recovery {
@@ -21,13 +23,25 @@ public sealed interface Recovery {
     /// The topics or partitions that the operator has named with `--give-up`.
     Set<String> givenUp();
 
+    /// By the name of a partition or of a whole topic, the first offset that has been given to a new record since the
+    /// loss, or [KeepState#END].
+    default Map<String, Long> inputFrom() {
+        return Map.of();
+    }
+
+    /// What [#inputFrom] says of one partition, if anything.
+    default @Nullable Long inputFrom(Partition input) {
+        Long own = inputFrom().get(input.toString());
+        return own != null ? own : inputFrom().get(input.topic());
+    }
+
     /// From the newest restore point that is whole, so that state follows from the input that is left.
     ///
     /// @param givenUp the compacted sinks that need not have their [FormerValues]
-    record GoBack(Set<String> givenUp) implements Recovery {
-        /// Takes a list with commas.
-        public static GoBack givingUp(String names) {
-            return new GoBack(namesIn(names));
+    /// @param inputFrom counts only where a bridged partition leaves it open
+    record GoBack(Set<String> givenUp, Map<String, Long> inputFrom) implements Recovery {
+        public GoBack(Set<String> givenUp) {
+            this(givenUp, Map.of());
         }
     }
 
@@ -40,8 +54,6 @@ public sealed interface Recovery {
 
     /// With whatever lost input the newest checkpoints hold.
     ///
-    /// @param inputFrom by the name of a partition or of a whole topic, the first offset that has been given to a
-    ///     new record since the loss, or [#END]
     /// @param givenUp the partitions or topics whose records need not be made again, if they cannot be
     record KeepState(Map<String, Long> inputFrom, Set<String> givenUp) implements Recovery {
         /// Says that nothing has been appended since the loss.

@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.losses;
 
+import dev.tidewater.core.bridge.Survivors;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Log;
@@ -9,6 +10,7 @@ import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.LogbookStore;
 import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.logbook.RestorePoint;
+import dev.tidewater.core.model.Layout;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -35,6 +37,7 @@ final class Remains {
     private final Map<List<List<Footing>>, CompletableFuture<Boolean>> files = new HashMap<>();
     private final List<CompletableFuture<?>> unanswered = new ArrayList<>();
     private final Map<FirstRecord.Question, FirstRecord> searches = new LinkedHashMap<>();
+    private final Map<Survivors.Question, Survivors> comparisons = new LinkedHashMap<>();
 
     Remains(Log log, RestorePoints points) {
         this.points = points;
@@ -46,6 +49,7 @@ final class Remains {
     /// @throws CompletionException if a partition cannot be asked, or the work throws that on true answers
     <T> @Nullable T workOut(Function<Remains, T> work) {
         searches.values().forEach(FirstRecord::advance);
+        comparisons.values().forEach(Survivors::advance);
         if (!unanswered.stream().allMatch(CompletableFuture::isDone)) {
             return null;
         }
@@ -130,7 +134,20 @@ final class Remains {
         return answer(search.found, FirstRecord.Found.at(among.to()));
     }
 
+    Survivors.Answer survivors(Layout layout, Survivors.Question question) {
+        Survivors.Answer hoped = new Survivors.Answer(question.from(), question.from());
+        // Each holds many copies, so they take turns.
+        return isCertain()
+                ? answer(
+                        comparisons
+                                .computeIfAbsent(question, _ -> new Survivors(log, layout, question))
+                                .answer(),
+                        hoped)
+                : hoped;
+    }
+
     void close() {
+        comparisons.values().forEach(Survivors::close);
         searches.values().forEach(FirstRecord::close);
         files.values().forEach(question -> question.cancel(false));
     }

@@ -45,6 +45,7 @@ final class Resumption {
             @Nullable List<Long> unexpiredFrom) {}
 
     private final int number;
+    private final Recovery recovery;
     private final Damage damage;
     private final Remains remains;
     private final Logbook logbook;
@@ -72,6 +73,7 @@ final class Resumption {
             List<JobVersion> upgrades,
             long presentMs) {
         this.number = number;
+        this.recovery = recovery;
         this.damage = damage;
         this.remains = remains;
         this.logbook = lookout.logbook();
@@ -137,8 +139,8 @@ final class Resumption {
         List<Partition> sinks = stage.sinks(lane.id().index());
         Footing present = Objects.requireNonNull(presents.get(lane.id()));
         Footing chosen = basis.footing(lane.id(), present.before(number));
-        Footing footing = new Salvages(number, basis, damage, points, remains)
-                .of(stage)
+        Footing footing = new Salvages(number, recovery, basis, damage, points, remains)
+                .of(stage, chosen.bridged())
                 .map(chosen::with)
                 .orElse(chosen);
         List<Offsets> doubted = IntStream.range(0, sinks.size())
