@@ -16,8 +16,8 @@ final class TopicSettings {
     static final long UNLIMITED = -1;
     /// The leader adopts this, once it has proved that it may trim the sink itself.
     private static final Duration SINK_RETENTION = Duration.ofDays(7);
-    /// The usual `input-retention`. The leader raises it to a longer one.
-    private static final Duration COMPACTION_LAG = Duration.ofDays(1);
+    /// The greatest age of a restore point, by default. The leader raises it to a longer one.
+    private static final Duration COMPACTION_LAG = Duration.ofHours(30);
 
     private static final Duration PULSE_RETENTION = Duration.ofMinutes(10);
     /// Kafka's default: 1 MiB, and the 12 bytes that precede a batch.

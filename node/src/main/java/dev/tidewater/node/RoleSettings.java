@@ -28,7 +28,7 @@ final class RoleSettings {
                     Setting.WORKER_TIMEOUT,
                     Setting.WORKER_COPY_RATE,
                     Setting.CLUSTER_COPY_RATE,
-                    Setting.INPUT_RETENTION,
+                    Setting.INPUT_RETENTION, Setting.RESTORE_POINT_REACH,
                     Setting.SINK_RETENTION,
                     Setting.CLEANUP_INTERVAL),
             Role.BROKER,

@@ -105,7 +105,7 @@ public final class Coordinator implements AutoCloseable {
                 new StoreHealth(readers.size(), awake),
                 logbook,
                 new LogbookCheckpoints(),
-                new PointCatalog(settings.inputRetentionMs(), awake));
+                new PointCatalog(settings.inputRetentionMs(), settings.reach(), awake));
         candidate = new Candidate(name, context);
         needs = new Needs(context);
     }

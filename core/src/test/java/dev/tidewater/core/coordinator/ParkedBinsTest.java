@@ -77,7 +77,7 @@ class ParkedBinsTest {
                         usual.silenceMs(),
                         usual.leaderTimeoutMs(),
                         3,
-                        usual.inputRetentionMs(),
+                        usual.inputRetentionMs(), usual.pointReachMs(),
                         usual.pace(),
                         StuckPolicy.SKIP));
         rig.startCoordinator("c0");

@@ -1,5 +1,7 @@
 package dev.tidewater.node.config;
 
+import java.time.Duration;
+import dev.tidewater.core.coordinator.retention.Reach;
 import dev.tidewater.kafka.KafkaConfig;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -98,5 +100,15 @@ public final class Config {
         Map<String, String> changed = new HashMap<>(values);
         changed.putAll(overrides);
         return new Config(file, changed);
+    }
+
+    public Reach pointReach() {
+        Duration retention = get(Setting.INPUT_RETENTION);
+        return new Reach(Math.min(retention.toMillis(), find(Setting.RESTORE_POINT_REACH).orElse(retention).toMillis()));
+    }
+
+    /// The shortest that a compacted sink may have. No restore point is older.
+    public Duration compactionLag() {
+        return Duration.ofMillis(Math.max(get(Setting.INPUT_RETENTION).toMillis(), pointReach().greatestAgeMs()));
     }
 }

@@ -126,7 +126,7 @@ final class TopicWatch implements Runnable {
     }
 
     private Stream<String> delayCompaction(String sink, Duration lag) {
-        Duration least = cluster.config().get(Setting.INPUT_RETENTION);
+        Duration least = cluster.config().compactionLag();
         boolean isNeeded = switch (loop.view(Coordinator::needOfFormerValues)) {
             case YES -> true;
             case NO -> false;

@@ -25,7 +25,7 @@ public final class CompactionLags {
     /// The job's connection, on which a compacted sink has lost any landmark that is gone before its time.
     public static KafkaConfig connectionOf(Cluster cluster, Topics topics) {
         // A longer lag may be lowered to this at any time.
-        Duration most = cluster.config().get(Setting.INPUT_RETENTION);
+        Duration most = cluster.config().compactionLag();
         Map<String, Duration> lags = new HashMap<>();
         for (Topic sink : cluster.layout().topics().stream()
                 .filter(Topic::isCompactedSink)
@@ -36,7 +36,7 @@ public final class CompactionLags {
                         .compactionLag();
                 lags.put(sink.name(), Collections.min(List.of(lag, most)));
             } catch (KafkaException | LogGapException e) {
-                LOG.warn("The compaction lag of {} is taken to be input-retention: {}", sink.name(), e.toString());
+                LOG.warn("The compaction lag of {} is taken to be {}: {}", sink.name(), most, e.toString());
                 lags.put(sink.name(), most);
             }
         }

@@ -22,14 +22,14 @@ public record Setup(
         int delayUs,
         int batchRecords) {
 
-    /// The product's defaults on a good network.
+    /// The product's defaults on a good network, except that only recent restore points stay, so that input is trimmed.
     public static Setup standard(int workers, int threads) {
         return new Setup(
                 workers,
                 threads,
                 2,
                 WorkerSettings.DEFAULT,
-                CoordinatorSettings.DEFAULT.withExpectedWorkers(workers),
+                CoordinatorSettings.DEFAULT.withExpectedWorkers(workers).withPointReach(0),
                 StateHabits.BRISK,
                 1_000,
                 500);
@@ -79,7 +79,11 @@ public record Setup(
                 batchRecords);
     }
 
-    public Setup withStandbys(int standbys) {
+    public Setup withPointReach(long reachMs) {
+ return new Setup(workers, threads, coordinators, worker, coordinator.withPointReach(reachMs), state, delayUs, batchRecords);
+ }
+
+ public Setup withStandbys(int standbys) {
         return new Setup(
                 workers,
                 threads,
@@ -121,7 +125,7 @@ public record Setup(
                 dice.oneOf(700, 2_000),
                 CoordinatorSettings.DEFAULT.summaryInterval(),
                 // So short that restore points come and go, and input is trimmed, within a run.
-                2 * worker.checkpointMs(),
+                2 * worker.checkpointMs(), 0,
                 pace,
                 StuckPolicy.SKIP);
         return new Setup(

@@ -1,5 +1,6 @@
 package dev.tidewater.state.store;
 
+import java.util.regex.Pattern;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
@@ -32,6 +33,9 @@ public final class StoreClient {
     private static final long SUSPECT_MS = 1_500;
 
     private static final int MOST_SUSPECTS = 64;
+
+    /// Java gives no error numbers, so this goes by the words of file systems and of S3 servers.
+    private static final Pattern NO_ROOM = Pattern.compile("(?i)no space left|quota ?exceeded|status code: 507");
 
     private record Key(LaneId lane, Object what) {}
 
@@ -117,7 +121,10 @@ public final class StoreClient {
         } catch (ReleasedException e) {
             throw e;
         } catch (IOException e) {
-            throw failure("written", e);
+            if (NO_ROOM.matcher(String.valueOf(e.getMessage())).find()) {
+ suspect(SuspectFile.NO_ROOM.lane(), SuspectFile.NO_ROOM.name());
+ }
+ throw failure("written", e);
         }
     }
 

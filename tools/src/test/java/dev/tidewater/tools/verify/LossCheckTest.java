@@ -69,7 +69,7 @@ class LossCheckTest {
             expect(cluster, old, young);
             LossCheck before = LossCheck.run(cluster);
             assertThat(before.findings()).isEmpty();
-            assertThat(before.compaction().lags()).containsEntry("out", Duration.ofDays(1));
+            assertThat(before.compaction().lags()).containsEntry("out", Duration.ofHours(30));
 
             brokers.kill(0);
             loseFirstSegment(OLD);

@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.losses;
 
+import dev.tidewater.core.coordinator.retention.Reach;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.coordinator.retention.PointCatalog;
@@ -36,7 +37,7 @@ record FormerLayout(
         }
         Layout layout = new Layout(present.graph(), stop.estate().spec());
         Takeover takeover = requireNonNull(requireNonNull(stop.resize()).takeover());
-        PointCatalog catalog = new PointCatalog(0, clock);
+        PointCatalog catalog = new PointCatalog(0, new Reach(0), clock);
         catalog.addAll(entries.stream()
                 .filter(Logbook.Sealed.class::isInstance)
                 .map(Logbook.Sealed.class::cast)

@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.losses;
 
+import dev.tidewater.core.coordinator.retention.StoreRoom;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tidewater.core.coordinator.context.CoordinatorContext;
@@ -64,6 +65,7 @@ final class RestorePoints {
     private final PartitionWatches watches;
     private final PointCatalog catalog;
     private final Every rounds;
+private final Every roomChecks = new Every(1_000);
     /// A leader may be woken by every heartbeat.
     private final Every rollCalls = new Every(50);
 
@@ -165,8 +167,7 @@ final class RestorePoints {
     }
 
     /// To be called while no lane is held.
-    void advance() {
-        try {
+    void advance() { makeRoom(); try {
             phase = switch (phase) {
                 case Resting _
                 when context.ledger().state().format() >= Formats.FIFTH && rounds.isDue(clock.nowMs()) -> beginRound();
@@ -184,15 +185,33 @@ final class RestorePoints {
         }
     }
 
+    /// This is no part of a round, since a full store holds that up.
+    private void makeRoom() {
+        StoreRoom room = context.store().room();
+        if (room.isWanted() && roomChecks.isDue(clock.nowMs()) && !mayBeForced() && isStoreWhole()) {
+            List<Logbook.Sealed> given = catalog.giveWay();
+            if (!given.isEmpty()) {
+                LOG.warn("The store is full, so restore point {} gives way to checkpoints.", given.getFirst().id());
+                room.onGiven();
+                delete(given);
+            }
+        }
+    }
+
+    private boolean mayBeForced() {
+        return lanes.stream().flatMap(lane -> lane.ledger().stuck().open()).anyMatch(input -> input.phase().isCountedOn());
+    }
+
+    private boolean isStoreWhole() {
+        return lanes.stream().noneMatch(lane -> context.store().isDamaged(lane.id()) || lane.isRecalling());
+    }
+
     private Phase beginRound() {
-        if (lanes.stream()
-                .flatMap(lane -> lane.ledger().stuck().open())
-                .anyMatch(input -> input.phase().isCountedOn())) {
+        if (mayBeForced()) {
             obstacle = "the points from before a stuck input are kept for `skip --force`";
             return new Resting();
         }
-        boolean isStoreWhole =
-                lanes.stream().noneMatch(lane -> context.store().isDamaged(lane.id()) || lane.isRecalling());
+        boolean isStoreWhole = isStoreWhole();
         if (isStoreWhole) {
             delete(catalog.dropSurplus());
         } else {

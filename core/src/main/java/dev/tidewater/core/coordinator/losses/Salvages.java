@@ -24,8 +24,7 @@ record Salvages(int rollback, Recovery word, Basis basis, Damage damage, List<Re
     /// Empty unless the stage is a bridge whose copies are to be made again.
     ///
     /// @param progress that from which it goes on
-    /// @throws CompletionException if only the operator can tell which copies are those of lost records, and has
-    not
+    /// @throws CompletionException if the operator has yet to say which copies are those of lost records
     Optional<Salvage> of(Stage stage, Progress progress) {
         if (stage.kind() != Stage.Kind.BRIDGE) {
             return Optional.empty();

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 /// The newest settled point always stays, with the newer ones. Within `input-retention`, so do the two newest
 /// proven ones, the one that is being read back, and two that leaders found at their start. A leader cannot tell
 /// whether it runs on a copy of the job's Kafka, and the original would find its state in those.
+/// Those that the [Reach] picks stay too, while the store has room.
 public final class PointCatalog {
     /// A store that acknowledges from memory has written its files out by then: Linux waits for half a minute.
     private static final long LONGEST_INTERVAL_MS = 300_000;
@@ -46,6 +47,7 @@ public final class PointCatalog {
     public static final long LEAP_MS = 60_000;
 
     private final long retentionMs;
+private final Reach reach;
     private final Clock clock;
     private final NavigableMap<PointId, KeptPoint> points = new TreeMap<>();
     /// The points' own are among them.
@@ -58,7 +60,8 @@ public final class PointCatalog {
     /// When the newest point was first known to be in the store, or `Long.MAX_VALUE` while it is on its way.
     private long storedMs;
 
-    public PointCatalog(long retentionMs, Clock clock) {
+    public PointCatalog(long retentionMs, Reach reach, Clock clock) {
+this.reach = reach;
         this.retentionMs = retentionMs;
         this.clock = clock;
     }
@@ -218,21 +221,43 @@ public final class PointCatalog {
 
     /// Forgets the points and seals that need not stay, and returns them.
     public List<Logbook.Sealed> dropSurplus() {
-        Set<PointId> inherited =
-                Stream.concat(inherited().stream(), aroundClockSteps()).collect(Collectors.toSet());
-        Set<PointId> wanted = Stream.of(
-                        newestWith(Proof.PROVEN).limit(PROVEN_POINTS),
-                        trial().stream(),
-                        inherited.stream().flatMap(seal -> pointOf(seal).stream()))
-                .flatMap(Function.identity())
-                .filter(kept -> ledMs() - kept.point.seal().ledMs() <= retentionMs)
-                .map(KeptPoint::id)
-                .collect(Collectors.toSet());
+        Set<PointId> inherited = specialSeals();
+        Set<PointId> wanted = Stream.concat(essential(), forReach()).collect(Collectors.toSet());
         List<Logbook.Sealed> dropped =
                 new ArrayList<>(drop(id -> points.containsKey(id) && !wanted.contains(id) && isReplaced(id)));
         dropped.addAll(drop(id ->
                 !points.containsKey(id) && (pointOf(id).isEmpty() || (!inherited.contains(id) && isCrowded(id)))));
         return dropped;
+    }
+
+    /// Forgets the oldest point that stays only for the reach, and returns it.
+    public List<Logbook.Sealed> giveWay() {
+        Set<PointId> essential = essential().collect(Collectors.toSet());
+        return forReach()
+                .filter(id -> !essential.contains(id) && isReplaced(id))
+                .min(Comparator.naturalOrder())
+                .map(oldest -> drop(oldest::equals))
+                .orElse(List.of());
+    }
+
+    private Set<PointId> specialSeals() {
+        return Stream.concat(inherited().stream(), aroundClockSteps()).collect(Collectors.toSet());
+    }
+
+    private Stream<PointId> essential() {
+        return Stream.of(
+                        newestWith(Proof.PROVEN).limit(PROVEN_POINTS),
+                        trial().stream(),
+                        specialSeals().stream().flatMap(seal -> pointOf(seal).stream()))
+                .flatMap(Function.identity())
+                .filter(kept -> ledMs() - kept.point.seal().ledMs() <= retentionMs)
+                .map(KeptPoint::id);
+    }
+
+    /// It asks for no proof, since a new leader has none yet of the older points.
+    private Stream<PointId> forReach() {
+        List<Seal> undamaged = newestWith(Proof.NONE).map(kept -> kept.point.seal()).toList();
+        return reach.among(undamaged.reversed(), ledMs()).map(Seal::id);
     }
 
     /// A damaged point may still serve its other lanes, so it goes only while some point is settled.

@@ -40,6 +40,7 @@ public final class StoreHealth {
 
     private final int laneCount;
     private final Clock clock;
+private final StoreRoom room;
     private final SortedMap<LaneId, Sweep> sweeps = new TreeMap<>();
     private final SortedMap<LaneId, Set<String>> suspects = new TreeMap<>();
     private final SortedMap<LaneId, List<Reserve>> reserves = new TreeMap<>();
@@ -56,9 +57,12 @@ public final class StoreHealth {
     public StoreHealth(int laneCount, Clock clock) {
         this.laneCount = laneCount;
         this.clock = clock;
+room = new StoreRoom(clock);
         termMs = clock.nowMs();
         roundMs = termMs;
     }
+
+    public StoreRoom room() { return room; }
 
     /// The lanes that should not wait for the next round, each with the files to read.
     public SortedMap<LaneId, Set<String>> takeUrgent() {
@@ -80,7 +84,8 @@ public final class StoreHealth {
                 .flatMap(file -> file.neededBy().stream())
                 .forEach(id -> sinceMs.put(id, before.getOrDefault(id, clock.nowMs())));
         sweeps.put(lane, new Sweep(findings, last == null ? termMs : last.timeMs(), clock.nowMs(), sinceMs));
-        found += findings.found();
+        if (room.awaitsSweeps() && sweeps.size() == laneCount) { room.onAllSwept(allSweptAfterMs()); }
+found += findings.found();
         repaired += findings.repaired();
         lastFoundMs = findings.found() > 0 ? clock.wallMs() : lastFoundMs;
         notice = null;
@@ -97,8 +102,7 @@ public final class StoreHealth {
     public void suspect(List<SuspectFile> files) {
         for (SuspectFile file : files) {
             if (file.equals(SuspectFile.ALL)) {
-                isRoundWanted = true;
-            } else {
+                isRoundWanted = true; } else if (file.equals(SuspectFile.NO_ROOM)) { isRoundWanted = true; room.onRefusal(); } else {
                 suspects.computeIfAbsent(file.lane(), _ -> new TreeSet<>()).add(file.name());
             }
         }
@@ -141,10 +145,7 @@ public final class StoreHealth {
             notice = new StoreNotice(
                     sweeps.size() == laneCount && findings().allMatch(StoreFindings::isWhole),
                     clock.nowMs()
-                            - sweeps.values().stream()
-                                    .mapToLong(Sweep::afterMs)
-                                    .min()
-                                    .orElse(termMs),
+                            - allSweptAfterMs(),
                     IntStream.range(0, Math.min(all.size(), NOTICE_FILES))
                             .mapToObj(i -> all.get(Math.floorMod(first + i, all.size())))
                             .toList());
@@ -166,7 +167,7 @@ public final class StoreHealth {
                         firstOf(StoreFindings::unchecked)
                                 .map(why -> "the store cannot be checked, so input is not trimmed: " + why),
                         firstOf(StoreFindings::uncollected)
-                                .map(why -> "old checkpoints cannot be deleted, so the store keeps growing: " + why))
+                                .map(why -> "old checkpoints cannot be deleted, so the store keeps growing: " + why), room.problems())
                 .flatMap(Function.identity());
     }
 
@@ -182,7 +183,9 @@ public final class StoreHealth {
         notice = null;
     }
 
-    private Stream<StoreFindings> findings() {
+    private long allSweptAfterMs() { return sweeps.values().stream().mapToLong(Sweep::afterMs).min().orElse(termMs); }
+
+private Stream<StoreFindings> findings() {
         return sweeps.values().stream().map(Sweep::findings);
     }
 

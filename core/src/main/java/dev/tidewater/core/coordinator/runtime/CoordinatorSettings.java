@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.runtime;
 
+import dev.tidewater.core.coordinator.retention.Reach;
 import dev.tidewater.core.ledger.LedgerCursor;
 import dev.tidewater.core.plan.PaceLimits;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.time.Duration;
 /// @param leaderTimeoutMs for how long the leader's pulse may be missing before another coordinator claims a term
 /// @param summaryInterval how many records of a ledger the leader lets pass between summaries
 /// @param inputRetentionMs the time within which restore points are kept
+/// @param pointReachMs how far back they have to reach, if that is less
 public record CoordinatorSettings(
         int expectedWorkers,
         long placementWaitMs,
@@ -21,7 +23,7 @@ public record CoordinatorSettings(
         long silenceMs,
         long leaderTimeoutMs,
         int summaryInterval,
-        long inputRetentionMs,
+        long inputRetentionMs, long pointReachMs,
         PaceLimits pace,
         StuckPolicy stuckInputs) {
     public static final CoordinatorSettings DEFAULT = new CoordinatorSettings(
@@ -32,7 +34,7 @@ public record CoordinatorSettings(
             2_000,
             LedgerCursor.SUMMARY_INTERVAL,
             Duration.ofDays(1).toMillis(),
-            PaceLimits.DEFAULT,
+            Long.MAX_VALUE, PaceLimits.DEFAULT,
             StuckPolicy.PARK);
 
     public CoordinatorSettings {
@@ -49,8 +51,7 @@ public record CoordinatorSettings(
                 silenceMs,
                 leaderTimeoutMs,
                 summaryInterval,
-                inputRetentionMs,
-                pace,
+                inputRetentionMs, pointReachMs, pace,
                 stuckInputs);
     }
 
@@ -62,8 +63,7 @@ public record CoordinatorSettings(
                 silenceMs,
                 leaderTimeoutMs,
                 summaryInterval,
-                inputRetentionMs,
-                pace,
+                inputRetentionMs, pointReachMs, pace,
                 stuckInputs);
     }
 
@@ -75,8 +75,7 @@ public record CoordinatorSettings(
                 silenceMs,
                 leaderTimeoutMs,
                 records,
-                inputRetentionMs,
-                pace,
+                inputRetentionMs, pointReachMs, pace,
                 stuckInputs);
     }
 
@@ -88,8 +87,15 @@ public record CoordinatorSettings(
                 silenceMs,
                 leaderTimeoutMs,
                 summaryInterval,
-                retentionMs,
-                pace,
+                retentionMs, pointReachMs, pace,
                 stuckInputs);
+    }
+
+    public CoordinatorSettings withPointReach(long reachMs) {
+        return new CoordinatorSettings(expectedWorkers, placementWaitMs, standbys, silenceMs, leaderTimeoutMs, summaryInterval, inputRetentionMs, reachMs, pace, stuckInputs);
+    }
+
+    public Reach reach() {
+        return new Reach(Math.min(pointReachMs, inputRetentionMs));
     }
 }

@@ -27,6 +27,7 @@ class PointCatalogTest {
 
     private long second;
     private long term = 1;
+private Reach reach = new Reach(0);
     private final Clock clock = new Clock() {
         @Override
         public long nowNs() {
@@ -90,8 +91,31 @@ class PointCatalogTest {
         assertThat(catalog.newestFirst()).map(RestorePoint::id).doesNotContain(last);
     }
 
+    @Test
+    void aFewOlderPointsAlwaysCoverTheReach() {
+        reach = new Reach(24 * HOUR * 1_000L);
+        PointCatalog catalog = run(24 * HOUR, 24 * HOUR, Proof.PROVEN);
+        for (int step = 0; step < 120; step++) {
+            pass(catalog, 360, Proof.PROVEN);
+            assertThat(ages(catalog)).hasSizeLessThanOrEqualTo(12).first(LONG).isBetween(24L * HOUR, 30L * HOUR);
+            assertThat(ages(catalog)).anyMatch(age -> age >= HOUR && age <= 2 * HOUR + 600);
+        }
+    }
+
+    @Test
+    void onlyThoseGiveWayAndTheOldestFirst() {
+        reach = new Reach(2 * HOUR * 1_000L);
+        PointCatalog catalog = run(24 * HOUR, 3 * HOUR, Proof.PROVEN);
+        List<Long> ages = ages(catalog);
+        assertThat(ages).hasSizeGreaterThan(6);
+        for (int gone = 1; gone <= ages.size(); gone++) {
+            var _ = catalog.giveWay();
+            assertThat(ages(catalog)).isEqualTo(ages.subList(Math.min(gone, ages.size() - 3), ages.size()));
+        }
+    }
+
     private PointCatalog run(int retentionSeconds, int seconds, Proof best) {
-        PointCatalog catalog = new PointCatalog(retentionSeconds * 1_000L, clock);
+        PointCatalog catalog = new PointCatalog(retentionSeconds * 1_000L, reach, clock);
         catalog.load(term, List.of());
         pass(catalog, seconds, best);
         return catalog;
