@@ -8,7 +8,7 @@ if [ -n "${OLD:-}" ]; then
     TW=$OLD/bin/tidewater create
     send 15
 else
-    create --set input-retention=40s
+    create --set input-retention=40s --set restore-point-reach=0s
     send 65
     [ "$(kcat -Q -b "$KAFKA" -t in:0:-2 | awk '{print $NF}')" -gt 0 ] || broken "no input has been trimmed"
     tw status | grep 'Restore points'

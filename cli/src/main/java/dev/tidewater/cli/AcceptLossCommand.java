@@ -37,10 +37,9 @@ final class AcceptLossCommand extends ClusterAction {
     @Option(
             names = "--input-from",
             paramLabel = "PARTITION=OFFSET,...",
-            description =
-                    "With --keep-state, the offset to which each of the producers' partitions went back, as in"
-                            + " orders-0=5373. Write `end` if they have sent nothing since, and `start` if all records are new. A topic's name stands for all of its partitions."
- + " Without --keep-state, it counts only for the bridged partitions for which the command asks.")
+            description = "With --keep-state, the offset to which each of the producers' partitions went back, as in"
+                    + " orders-0=5373. Write `end` if they have sent nothing since, and `start` if all records are new. A topic's name stands for all of its partitions."
+                    + " Without --keep-state, it counts only for the bridged partitions for which the command asks.")
     @Nullable
     String inputFrom;
 

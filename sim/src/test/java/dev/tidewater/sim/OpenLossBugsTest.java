@@ -3,7 +3,6 @@ package dev.tidewater.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tidewater.sim.cluster.Janitor;
 import dev.tidewater.sim.cluster.Node;
@@ -58,18 +57,6 @@ class OpenLossBugsTest {
         scene.pass(10);
         scene.acceptLosses();
         assertThat(standing()).doesNotContain("lost 2");
-    }
-
-    @Test
-    @KnownBug(id = "B-2", failsWith = "no restore point from before the loss is left")
-    void restorePointsReachAsFarBackAsTheInput() {
-        Runnable restore = scene.backUpKafka();
-        send("lost");
-        scene.pass(BEYOND_ALL_POINTS);
-        restart(restore);
-        assertThatCode(scene::acceptLosses).doesNotThrowAnyException();
-        send("b");
-        assertThat(scene.output()).containsExactly("a 1", "b 2");
     }
 
     @Test

@@ -1,11 +1,12 @@
 package dev.tidewater.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
 import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
-import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Janitor;
+import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
+import org.junit.jupiter.api.Test;
 
 /// Restore points reach as far back as the input.
 class ReachTest {

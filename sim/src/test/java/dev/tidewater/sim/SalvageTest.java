@@ -1,13 +1,9 @@
 package dev.tidewater.sim;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Set;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.model.KeyHash;
@@ -21,10 +17,13 @@ import dev.tidewater.sim.fault.Archivist;
 import dev.tidewater.sim.log.Cleaner;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.world.Scheduler;
-import dev.tidewater.testing.KnownBug;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /// A job goes back after some bridged records have been removed, and their copies count all the same. It has two lanes,
 /// and a later stage counts the records of both.
@@ -91,7 +90,10 @@ class SalvageTest {
         send(1, 5);
         Cleaner.compact(scene.source);
         assertThatThrownBy(scene::acceptLosses).hasMessageContaining("offsets 3 to 6 of in-0");
- assertThat(countAfter(new Recovery.GoBack(Set.of(), Map.of("in", 0L)))).as("the first three, and the last of the new ones").isEqualTo(4); }
+        assertThat(countAfter(new Recovery.GoBack(Set.of(), Map.of("in", 0L))))
+                .as("the first three, and the last of the new ones")
+                .isEqualTo(4);
+    }
 
     @Test
     void nobodyIsAskedIfTheRecordsOnBothSidesOfTheLossAreLeft() {
@@ -104,7 +106,9 @@ class SalvageTest {
         scene.send("once", "new");
         send(1, 5);
         Cleaner.compact(scene.source);
-        assertThat(countAfterAcceptance()).as("the first three, and two new ones").isEqualTo(5);
+        assertThat(countAfterAcceptance())
+                .as("the first three, and two new ones")
+                .isEqualTo(5);
     }
 
     @Test
@@ -131,8 +135,10 @@ class SalvageTest {
         scene.pass(10);
         send(0, newRecords);
         Cleaner.compact(scene.source);
-        assertThatThrownBy(scene::acceptLosses).hasMessageContainingAll("offsets 0 to 2 of in-0", "--input-from in-0=OFFSET");
-        assertThat(countAfter(new Recovery.GoBack(Set.of(), Map.of("in-0", end)))).isEqualTo(count);
+        assertThatThrownBy(scene::acceptLosses)
+                .hasMessageContainingAll("offsets 0 to 2 of in-0", "--input-from in-0=OFFSET");
+        assertThat(countAfter(new Recovery.GoBack(Set.of(), Map.of("in-0", end))))
+                .isEqualTo(count);
     }
 
     @Test
@@ -189,11 +195,13 @@ class SalvageTest {
     }
 
     private int countAfterAcceptance() {
- return countAfter(Recovery.GO_BACK);
- }
+        return countAfter(Recovery.GO_BACK);
+    }
 
     /// It asks with one more record, which it leaves out.
- private int countAfter(Recovery recovery) { scene.pass(10); scene.acceptLosses(recovery);
+    private int countAfter(Recovery recovery) {
+        scene.pass(10);
+        scene.acceptLosses(recovery);
         scene.send(keyOf(0), "probe");
         scene.pass(20);
         assertThat(scene.output().getLast()).startsWith("probe ");

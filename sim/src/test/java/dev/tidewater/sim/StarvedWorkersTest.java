@@ -105,7 +105,8 @@ class StarvedWorkersTest {
                 60_000,
                 leader.leaderTimeoutMs(),
                 leader.summaryInterval(),
-                leader.inputRetentionMs(), leader.pointReachMs(),
+                leader.inputRetentionMs(),
+                leader.pointReachMs(),
                 leader.pace(),
                 leader.stuckInputs());
         Setup setup = new Setup(

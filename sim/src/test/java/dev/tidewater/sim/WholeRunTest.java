@@ -24,7 +24,6 @@ class WholeRunTest {
     }
 
     @Test
-    @KnownBug(id = "leads-13", failsWith = "no restore point from before the loss is left")
     void aRestoredJobGoesBackToItsStart() {
         runCalmly(Event.RESTORE, Event.LOSS_SINCE_START);
     }

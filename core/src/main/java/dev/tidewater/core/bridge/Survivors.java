@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class Survivors implements AutoCloseable {
     private static final int STEPS_AT_ONCE = 20_000;
 
+    /// Names the partition and its copies.
+    ///
     /// @param salvage has the doubts of earlier losses only
     /// @param from all offsets before it are known to have survived
     public record Question(Stage bridge, int partition, Salvage salvage, long from) {}

@@ -13,6 +13,7 @@ import dev.tidewater.api.graph.TableJoin;
 import dev.tidewater.core.bridge.TableStamps;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
+import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.Annex;
 import dev.tidewater.core.model.Beginning;
 import dev.tidewater.core.model.Channel;
@@ -419,5 +420,19 @@ public record Handover(
                         && topic.equals(source.bridgedTopic())
                         && !source.bridging().isTable()
                         && source.bridging().declaredTime() instanceof BridgeTime.OwnTimestamps);
+    }
+
+    /// What the restored job's first state rests on.
+    ///
+    /// @param rows see [Logbook.Restored#rows]
+    public Logbook.Restored startOf(Layout layout, List<Integer> rows) {
+        Set<String> taken = Stream.concat(layout.topics().stream().map(Topic::name), layout.existingTopics().stream())
+                .filter(succession.shared()::contains)
+                .collect(toSet());
+        return new Logbook.Restored(
+                landmarks.stream()
+                        .filter(seen -> taken.contains(seen.partition().topic()))
+                        .toList(),
+                rows);
     }
 }

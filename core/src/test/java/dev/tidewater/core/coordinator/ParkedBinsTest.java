@@ -77,7 +77,8 @@ class ParkedBinsTest {
                         usual.silenceMs(),
                         usual.leaderTimeoutMs(),
                         3,
-                        usual.inputRetentionMs(), usual.pointReachMs(),
+                        usual.inputRetentionMs(),
+                        usual.pointReachMs(),
                         usual.pace(),
                         StuckPolicy.SKIP));
         rig.startCoordinator("c0");

@@ -1,9 +1,9 @@
 package dev.tidewater.node.config;
 
-import java.time.Duration;
 import dev.tidewater.core.coordinator.retention.Reach;
 import dev.tidewater.kafka.KafkaConfig;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -104,11 +104,14 @@ public final class Config {
 
     public Reach pointReach() {
         Duration retention = get(Setting.INPUT_RETENTION);
-        return new Reach(Math.min(retention.toMillis(), find(Setting.RESTORE_POINT_REACH).orElse(retention).toMillis()));
+        return new Reach(Math.min(
+                retention.toMillis(),
+                find(Setting.RESTORE_POINT_REACH).orElse(retention).toMillis()));
     }
 
     /// The shortest that a compacted sink may have. No restore point is older.
     public Duration compactionLag() {
-        return Duration.ofMillis(Math.max(get(Setting.INPUT_RETENTION).toMillis(), pointReach().greatestAgeMs()));
+        return Duration.ofMillis(
+                Math.max(get(Setting.INPUT_RETENTION).toMillis(), pointReach().greatestAgeMs()));
     }
 }

@@ -117,8 +117,12 @@ public final class Setting<T> {
             of("cluster-copy-rate", Setting::rate, null, "the same for all workers together");
     public static final Setting<Duration> INPUT_RETENTION =
             of("input-retention", Values::duration, "1d", "how long input and ledger records are kept, at least");
-    public static final Setting<Duration> RESTORE_POINT_REACH = of("restore-point-reach", Values::duration, null, "how far back restore points reach, if less than input-retention");
-public static final Setting<Duration> SINK_RETENTION =
+    public static final Setting<Duration> RESTORE_POINT_REACH = of(
+            "restore-point-reach",
+            Values::duration,
+            null,
+            "how far back restore points reach, if less than input-retention");
+    public static final Setting<Duration> SINK_RETENTION =
             of("sink-retention", Values::duration, null, "how long output is kept, at least, whatever its topics say");
     public static final Setting<Duration> CLEANUP_INTERVAL =
             of("cleanup-interval", Setting::interval, "15s", "the time between rounds of collecting and trimming");

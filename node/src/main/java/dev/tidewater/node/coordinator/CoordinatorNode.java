@@ -169,7 +169,7 @@ public final class CoordinatorNode {
                 usual.leaderTimeoutMs(),
                 usual.summaryInterval(),
                 Math.max(leastRetentionMs, config.get(Setting.INPUT_RETENTION).toMillis()),
-config.pointReach().ms(),
+                config.pointReach().ms(),
                 new PaceLimits(
                         config.find(Setting.WORKER_COPY_RATE).orElse(pace.workerBytesPerSecond()),
                         config.find(Setting.CLUSTER_COPY_RATE).orElse(pace.clusterBytesPerSecond()),

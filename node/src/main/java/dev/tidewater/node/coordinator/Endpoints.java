@@ -200,9 +200,12 @@ final class Endpoints {
 
     private Object acceptLosses(Request request) {
         boolean keepsState = flag(request, "keepState");
-        Map<String, Long> inputFrom = request.find("inputFrom", text -> Recovery.KeepState.parse(text).inputFrom()).orElse(Map.of());
+        Map<String, Long> inputFrom = request.find(
+                        "inputFrom", text -> Recovery.KeepState.parse(text).inputFrom())
+                .orElse(Map.of());
         Set<String> givenUp = request.find("giveUp", Recovery::namesIn).orElse(Set.of());
-        Recovery recovery = keepsState ? new Recovery.KeepState(inputFrom, givenUp) : new Recovery.GoBack(givenUp, inputFrom);
+        Recovery recovery =
+                keepsState ? new Recovery.KeepState(inputFrom, givenUp) : new Recovery.GoBack(givenUp, inputFrom);
         long after = request.find("after", Values::count).orElse(Long.MAX_VALUE);
         new ExtensionGuard(cluster).beforeAcceptance();
         return loop.command(leader -> leader.acceptLosses(recovery, after));

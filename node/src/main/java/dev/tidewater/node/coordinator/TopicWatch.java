@@ -10,7 +10,6 @@ import dev.tidewater.kafka.TopicTrimmer;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Waits;
-import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.job.BridgeLimits;
 import dev.tidewater.node.job.CompactionHold;
 import dev.tidewater.node.job.SinkRetention;

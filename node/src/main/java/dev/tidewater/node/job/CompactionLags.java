@@ -6,7 +6,6 @@ import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.TopicSetup;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
-import dev.tidewater.node.config.Setting;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;

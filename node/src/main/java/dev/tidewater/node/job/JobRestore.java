@@ -5,13 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bin.BinRunner;
-import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
-import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.model.TopicNames;
 import dev.tidewater.core.savepoint.Handover;
 import dev.tidewater.core.savepoint.RestoreRefusedException;
@@ -44,7 +42,6 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
@@ -170,9 +167,6 @@ public final class JobRestore implements AutoCloseable {
 
     /// Tells the job's logbook what its first state rests on.
     private void noteStart(Layout layout, Handover handover, Topics topics, String url) throws IOException {
-        Set<String> taken = Stream.concat(layout.topics().stream().map(Topic::name), layout.existingTopics().stream())
-                .filter(handover.succession().shared()::contains)
-                .collect(Collectors.toSet());
         List<Integer> rows = new ArrayList<>();
         try (BlockingLog log = new BlockingLog(topics);
                 CheckpointStore store = CheckpointStore.attach(url)) {
@@ -182,13 +176,7 @@ public final class JobRestore implements AutoCloseable {
                             0,
                             log.end(tables),
                             record -> rows.add(Arrays.hashCode(record.value().toArray()))));
-            new StoredLogbook(store)
-                    .writeNow(new Logbook.Restored(
-                            handover.landmarks().stream()
-                                    .filter(seen ->
-                                            taken.contains(seen.partition().topic()))
-                                    .toList(),
-                            rows));
+            new StoredLogbook(store).writeNow(handover.startOf(layout, rows));
         }
     }
 

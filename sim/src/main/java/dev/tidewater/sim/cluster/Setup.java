@@ -80,10 +80,18 @@ public record Setup(
     }
 
     public Setup withPointReach(long reachMs) {
- return new Setup(workers, threads, coordinators, worker, coordinator.withPointReach(reachMs), state, delayUs, batchRecords);
- }
+        return new Setup(
+                workers,
+                threads,
+                coordinators,
+                worker,
+                coordinator.withPointReach(reachMs),
+                state,
+                delayUs,
+                batchRecords);
+    }
 
- public Setup withStandbys(int standbys) {
+    public Setup withStandbys(int standbys) {
         return new Setup(
                 workers,
                 threads,
@@ -125,7 +133,8 @@ public record Setup(
                 dice.oneOf(700, 2_000),
                 CoordinatorSettings.DEFAULT.summaryInterval(),
                 // So short that restore points come and go, and input is trimmed, within a run.
-                2 * worker.checkpointMs(), 0,
+                2 * worker.checkpointMs(),
+                0,
                 pace,
                 StuckPolicy.SKIP);
         return new Setup(

@@ -26,6 +26,7 @@ import dev.tidewater.sim.world.Violation;
 import dev.tidewater.state.savepoint.Savepoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -129,6 +130,10 @@ record Replacement(Deployment job, Dice dice) {
                 world.brokers().partition(layout.tableLog()),
                 start.timeMs());
         World next = world.restored(layout, savepoint, succession);
+        List<Integer> rows = world.brokers().partition(layout.tableLog()).records().stream()
+                .map(record -> Arrays.hashCode(record.payload().value()))
+                .toList();
+        next.logbook().putBack(List.of(handover.startOf(layout, rows)));
         Restoration.FirstState state =
                 requireNonNull(next.layout().spec().restoration()).state();
         Layout completed = new Layout(graph, sized.restoredBy(handover.completed(layout, state, null)));

@@ -1,6 +1,5 @@
 package dev.tidewater.state.store;
 
-import java.util.regex.Pattern;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
@@ -18,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /// The store as a process's writers share it: errors name it, and recent manifests and damage are remembered.
@@ -122,9 +122,9 @@ public final class StoreClient {
             throw e;
         } catch (IOException e) {
             if (NO_ROOM.matcher(String.valueOf(e.getMessage())).find()) {
- suspect(SuspectFile.NO_ROOM.lane(), SuspectFile.NO_ROOM.name());
- }
- throw failure("written", e);
+                suspect(SuspectFile.NO_ROOM.lane(), SuspectFile.NO_ROOM.name());
+            }
+            throw failure("written", e);
         }
     }
 

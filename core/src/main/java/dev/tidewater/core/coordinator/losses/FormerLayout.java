@@ -1,9 +1,9 @@
 package dev.tidewater.core.coordinator.losses;
 
-import dev.tidewater.core.coordinator.retention.Reach;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.coordinator.retention.PointCatalog;
+import dev.tidewater.core.coordinator.retention.Reach;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.log.Partition;

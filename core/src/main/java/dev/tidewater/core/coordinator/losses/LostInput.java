@@ -46,7 +46,7 @@ record LostInput(
                 .filter(lane -> !input.isDerived(lane))
                 .flatMap(input::readBy)
                 .distinct()
-                .filter(each -> input.word.inputFrom(each) == null)
+                .filter(each -> Recovery.declared(word, each) == null)
                 .map(each -> each + "=OFFSET")
                 .toList();
         if (!lacking.isEmpty()) {
@@ -86,7 +86,7 @@ record LostInput(
 
     /// No record before this offset has come since the loss. `end` says that only of producers' records.
     long survivedTo(Partition input) {
-        boolean isEnd = Objects.equals(word.inputFrom(input), Recovery.KeepState.END) && !isCopiedTo(input);
+        boolean isEnd = Objects.equals(Recovery.declared(word, input), Recovery.KeepState.END) && !isCopiedTo(input);
         return isEnd ? lastSealed(input) : newFrom(input);
     }
 
@@ -165,7 +165,7 @@ record LostInput(
 
     long newFrom(Partition input) {
         long end = remains.end(input);
-        Long declared = word.inputFrom(input);
+        Long declared = Recovery.declared(word, input);
         long from = declared != null ? declared : lastSealed(input);
         if (from > end && from != Recovery.KeepState.END) {
             throw refusal("%s ends at offset %d, so its new records cannot begin at %d".formatted(input, end, from));

@@ -25,14 +25,12 @@ public sealed interface Recovery {
 
     /// By the name of a partition or of a whole topic, the first offset that has been given to a new record since the
     /// loss, or [KeepState#END].
-    default Map<String, Long> inputFrom() {
-        return Map.of();
-    }
+    Map<String, Long> inputFrom();
 
     /// What [#inputFrom] says of one partition, if anything.
-    default @Nullable Long inputFrom(Partition input) {
-        Long own = inputFrom().get(input.toString());
-        return own != null ? own : inputFrom().get(input.topic());
+    static @Nullable Long declared(Recovery word, Partition input) {
+        Long own = word.inputFrom().get(input.toString());
+        return own != null ? own : word.inputFrom().get(input.topic());
     }
 
     /// From the newest restore point that is whole, so that state follows from the input that is left.
@@ -50,7 +48,12 @@ public sealed interface Recovery {
     /// @param leaps they become losses only once it is clear that the job can go back so far
     /// @param reachedMs the time of the lane that is furthest ahead
     /// @param givenUp as for [GoBack]
-    record SetBack(List<Sighting> leaps, long reachedMs, Set<String> givenUp) implements Recovery {}
+    record SetBack(List<Sighting> leaps, long reachedMs, Set<String> givenUp) implements Recovery {
+        @Override
+        public Map<String, Long> inputFrom() {
+            return Map.of();
+        }
+    }
 
     /// With whatever lost input the newest checkpoints hold.
     ///

@@ -1,12 +1,12 @@
 package dev.tidewater.core.coordinator.losses;
 
-import dev.tidewater.core.coordinator.retention.StoreRoom;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.retention.PointCatalog;
 import dev.tidewater.core.coordinator.retention.Proof;
+import dev.tidewater.core.coordinator.retention.StoreRoom;
 import dev.tidewater.core.coordinator.runtime.Every;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.log.Partition;
@@ -65,7 +65,7 @@ final class RestorePoints {
     private final PartitionWatches watches;
     private final PointCatalog catalog;
     private final Every rounds;
-private final Every roomChecks = new Every(1_000);
+    private final Every roomChecks = new Every(1_000);
     /// A leader may be woken by every heartbeat.
     private final Every rollCalls = new Every(50);
 
@@ -167,7 +167,9 @@ private final Every roomChecks = new Every(1_000);
     }
 
     /// To be called while no lane is held.
-    void advance() { makeRoom(); try {
+    void advance() {
+        makeRoom();
+        try {
             phase = switch (phase) {
                 case Resting _
                 when context.ledger().state().format() >= Formats.FIFTH && rounds.isDue(clock.nowMs()) -> beginRound();
@@ -191,7 +193,9 @@ private final Every roomChecks = new Every(1_000);
         if (room.isWanted() && roomChecks.isDue(clock.nowMs()) && !mayBeForced() && isStoreWhole()) {
             List<Logbook.Sealed> given = catalog.giveWay();
             if (!given.isEmpty()) {
-                LOG.warn("The store is full, so restore point {} gives way to checkpoints.", given.getFirst().id());
+                LOG.warn(
+                        "The store is full, so restore point {} gives way to checkpoints.",
+                        given.getFirst().id());
                 room.onGiven();
                 delete(given);
             }
@@ -199,7 +203,9 @@ private final Every roomChecks = new Every(1_000);
     }
 
     private boolean mayBeForced() {
-        return lanes.stream().flatMap(lane -> lane.ledger().stuck().open()).anyMatch(input -> input.phase().isCountedOn());
+        return lanes.stream()
+                .flatMap(lane -> lane.ledger().stuck().open())
+                .anyMatch(input -> input.phase().isCountedOn());
     }
 
     private boolean isStoreWhole() {

@@ -74,7 +74,7 @@ record Salvages(int rollback, Recovery word, Basis basis, Damage damage, List<Re
     }
 
     private Salvage.Doubt doubt(Partition bridged, Survivors.Answer found) {
-        long said = requireNonNullElse(word.inputFrom(bridged), 0L);
+        long said = requireNonNullElse(Recovery.declared(word, bridged), 0L);
         return new Salvage.Doubt(rollback, bridged.index(), Math.clamp(said, found.provenTo(), found.possibleTo()));
     }
 
@@ -82,7 +82,7 @@ record Salvages(int rollback, Recovery word, Basis basis, Damage damage, List<Re
         List<String> places = new ArrayList<>();
         List<String> wanted = new ArrayList<>();
         survivors.forEach((bridged, found) -> {
-            if (found.provenTo() < found.possibleTo() && word.inputFrom(bridged) == null) {
+            if (found.provenTo() < found.possibleTo() && Recovery.declared(word, bridged) == null) {
                 places.add("offsets %d to %d of %s".formatted(found.provenTo(), found.possibleTo() - 1, bridged));
                 wanted.add(bridged + "=OFFSET");
             }

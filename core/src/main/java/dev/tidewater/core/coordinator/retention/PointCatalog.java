@@ -47,7 +47,7 @@ public final class PointCatalog {
     public static final long LEAP_MS = 60_000;
 
     private final long retentionMs;
-private final Reach reach;
+    private final Reach reach;
     private final Clock clock;
     private final NavigableMap<PointId, KeptPoint> points = new TreeMap<>();
     /// The points' own are among them.
@@ -61,7 +61,7 @@ private final Reach reach;
     private long storedMs;
 
     public PointCatalog(long retentionMs, Reach reach, Clock clock) {
-this.reach = reach;
+        this.reach = reach;
         this.retentionMs = retentionMs;
         this.clock = clock;
     }
@@ -256,7 +256,8 @@ this.reach = reach;
 
     /// It asks for no proof, since a new leader has none yet of the older points.
     private Stream<PointId> forReach() {
-        List<Seal> undamaged = newestWith(Proof.NONE).map(kept -> kept.point.seal()).toList();
+        List<Seal> undamaged =
+                newestWith(Proof.NONE).map(kept -> kept.point.seal()).toList();
         return reach.among(undamaged.reversed(), ledMs()).map(Seal::id);
     }
 

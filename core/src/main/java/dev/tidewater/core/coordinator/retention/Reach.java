@@ -1,9 +1,9 @@
 package dev.tidewater.core.coordinator.retention;
 
 import dev.tidewater.core.logbook.Seal;
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /// Picks the older restore points, which let a job go back as far as `ms`.
 ///

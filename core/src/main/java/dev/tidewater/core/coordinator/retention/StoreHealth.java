@@ -40,7 +40,7 @@ public final class StoreHealth {
 
     private final int laneCount;
     private final Clock clock;
-private final StoreRoom room;
+    private final StoreRoom room;
     private final SortedMap<LaneId, Sweep> sweeps = new TreeMap<>();
     private final SortedMap<LaneId, Set<String>> suspects = new TreeMap<>();
     private final SortedMap<LaneId, List<Reserve>> reserves = new TreeMap<>();
@@ -57,12 +57,14 @@ private final StoreRoom room;
     public StoreHealth(int laneCount, Clock clock) {
         this.laneCount = laneCount;
         this.clock = clock;
-room = new StoreRoom(clock);
+        room = new StoreRoom(clock);
         termMs = clock.nowMs();
         roundMs = termMs;
     }
 
-    public StoreRoom room() { return room; }
+    public StoreRoom room() {
+        return room;
+    }
 
     /// The lanes that should not wait for the next round, each with the files to read.
     public SortedMap<LaneId, Set<String>> takeUrgent() {
@@ -84,8 +86,10 @@ room = new StoreRoom(clock);
                 .flatMap(file -> file.neededBy().stream())
                 .forEach(id -> sinceMs.put(id, before.getOrDefault(id, clock.nowMs())));
         sweeps.put(lane, new Sweep(findings, last == null ? termMs : last.timeMs(), clock.nowMs(), sinceMs));
-        if (room.awaitsSweeps() && sweeps.size() == laneCount) { room.onAllSwept(allSweptAfterMs()); }
-found += findings.found();
+        if (room.awaitsSweeps() && sweeps.size() == laneCount) {
+            room.onAllSwept(allSweptAfterMs());
+        }
+        found += findings.found();
         repaired += findings.repaired();
         lastFoundMs = findings.found() > 0 ? clock.wallMs() : lastFoundMs;
         notice = null;
@@ -102,7 +106,11 @@ found += findings.found();
     public void suspect(List<SuspectFile> files) {
         for (SuspectFile file : files) {
             if (file.equals(SuspectFile.ALL)) {
-                isRoundWanted = true; } else if (file.equals(SuspectFile.NO_ROOM)) { isRoundWanted = true; room.onRefusal(); } else {
+                isRoundWanted = true;
+            } else if (file.equals(SuspectFile.NO_ROOM)) {
+                isRoundWanted = true;
+                room.onRefusal();
+            } else {
                 suspects.computeIfAbsent(file.lane(), _ -> new TreeSet<>()).add(file.name());
             }
         }
@@ -144,8 +152,7 @@ found += findings.found();
             noticeSecond = second;
             notice = new StoreNotice(
                     sweeps.size() == laneCount && findings().allMatch(StoreFindings::isWhole),
-                    clock.nowMs()
-                            - allSweptAfterMs(),
+                    clock.nowMs() - allSweptAfterMs(),
                     IntStream.range(0, Math.min(all.size(), NOTICE_FILES))
                             .mapToObj(i -> all.get(Math.floorMod(first + i, all.size())))
                             .toList());
@@ -167,7 +174,8 @@ found += findings.found();
                         firstOf(StoreFindings::unchecked)
                                 .map(why -> "the store cannot be checked, so input is not trimmed: " + why),
                         firstOf(StoreFindings::uncollected)
-                                .map(why -> "old checkpoints cannot be deleted, so the store keeps growing: " + why), room.problems())
+                                .map(why -> "old checkpoints cannot be deleted, so the store keeps growing: " + why),
+                        room.problems())
                 .flatMap(Function.identity());
     }
 
@@ -183,9 +191,11 @@ found += findings.found();
         notice = null;
     }
 
-    private long allSweptAfterMs() { return sweeps.values().stream().mapToLong(Sweep::afterMs).min().orElse(termMs); }
+    private long allSweptAfterMs() {
+        return sweeps.values().stream().mapToLong(Sweep::afterMs).min().orElse(termMs);
+    }
 
-private Stream<StoreFindings> findings() {
+    private Stream<StoreFindings> findings() {
         return sweeps.values().stream().map(Sweep::findings);
     }
 

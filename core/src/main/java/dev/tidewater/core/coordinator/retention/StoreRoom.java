@@ -51,8 +51,9 @@ public final class StoreRoom {
         return Stream.concat(
                 Stream.of("the store is full, so checkpoints wait; give it more room")
                         .filter(_ -> clock.nowMs() - refusedMs < FULL_SHOWN_MS),
-                Stream.of("older restore points have given way to checkpoints within the last hour, since the store was full."
-                          + " The job can go back less far; give the store more room, or shorten restore-point-reach")
+                Stream.of(
+                                "older restore points have given way to checkpoints within the last hour, since the store was full."
+                                        + " The job can go back less far; give the store more room, or shorten restore-point-reach")
                         .filter(_ -> clock.nowMs() - givenMs < GIVEN_SHOWN_MS));
     }
 }

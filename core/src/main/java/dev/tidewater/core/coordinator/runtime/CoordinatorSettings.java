@@ -23,7 +23,8 @@ public record CoordinatorSettings(
         long silenceMs,
         long leaderTimeoutMs,
         int summaryInterval,
-        long inputRetentionMs, long pointReachMs,
+        long inputRetentionMs,
+        long pointReachMs,
         PaceLimits pace,
         StuckPolicy stuckInputs) {
     public static final CoordinatorSettings DEFAULT = new CoordinatorSettings(
@@ -34,7 +35,8 @@ public record CoordinatorSettings(
             2_000,
             LedgerCursor.SUMMARY_INTERVAL,
             Duration.ofDays(1).toMillis(),
-            Long.MAX_VALUE, PaceLimits.DEFAULT,
+            Long.MAX_VALUE,
+            PaceLimits.DEFAULT,
             StuckPolicy.PARK);
 
     public CoordinatorSettings {
@@ -51,7 +53,9 @@ public record CoordinatorSettings(
                 silenceMs,
                 leaderTimeoutMs,
                 summaryInterval,
-                inputRetentionMs, pointReachMs, pace,
+                inputRetentionMs,
+                pointReachMs,
+                pace,
                 stuckInputs);
     }
 
@@ -63,7 +67,9 @@ public record CoordinatorSettings(
                 silenceMs,
                 leaderTimeoutMs,
                 summaryInterval,
-                inputRetentionMs, pointReachMs, pace,
+                inputRetentionMs,
+                pointReachMs,
+                pace,
                 stuckInputs);
     }
 
@@ -75,7 +81,9 @@ public record CoordinatorSettings(
                 silenceMs,
                 leaderTimeoutMs,
                 records,
-                inputRetentionMs, pointReachMs, pace,
+                inputRetentionMs,
+                pointReachMs,
+                pace,
                 stuckInputs);
     }
 
@@ -87,12 +95,24 @@ public record CoordinatorSettings(
                 silenceMs,
                 leaderTimeoutMs,
                 summaryInterval,
-                retentionMs, pointReachMs, pace,
+                retentionMs,
+                pointReachMs,
+                pace,
                 stuckInputs);
     }
 
     public CoordinatorSettings withPointReach(long reachMs) {
-        return new CoordinatorSettings(expectedWorkers, placementWaitMs, standbys, silenceMs, leaderTimeoutMs, summaryInterval, inputRetentionMs, reachMs, pace, stuckInputs);
+        return new CoordinatorSettings(
+                expectedWorkers,
+                placementWaitMs,
+                standbys,
+                silenceMs,
+                leaderTimeoutMs,
+                summaryInterval,
+                inputRetentionMs,
+                reachMs,
+                pace,
+                stuckInputs);
     }
 
     public Reach reach() {

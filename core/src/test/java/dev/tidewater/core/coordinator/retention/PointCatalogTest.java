@@ -27,7 +27,7 @@ class PointCatalogTest {
 
     private long second;
     private long term = 1;
-private Reach reach = new Reach(0);
+    private Reach reach = new Reach(0);
     private final Clock clock = new Clock() {
         @Override
         public long nowNs() {
