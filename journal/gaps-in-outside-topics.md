@@ -11,7 +11,7 @@ Outside tests showed stale rows and dropped events (J-4, J-8, topics-9). Now one
 | Every batch that compaction has thinned or removed is a gap. | No: each short stop of a job on a compacted topic would need an operator. |
 | The same, but only if the unread records may be older than `delete.retention.ms`. | Chosen. Kafka keeps a tombstone at least that long. It needs the topic's settings, and a job that may not read them assumes the worst. |
 
-A plain bridge does not mind compaction. Nothing tells a removed tombstone from a replaced value, and a stream of a compacted topic never had a promise of every record.
+A plain bridge goes by the same rule if its job reads deletions. Otherwise it does not mind compaction, since a stream of a compacted topic never had a promise of every value.
 
 ## Mending a shared table
 

@@ -7,3 +7,8 @@
 - **Not chosen.** Always leaving them out would lose records that are dated ahead, in a move by the manual's steps.
 - **Cost.** None.
 - **Test.** `AnotherKafkaTest.whatTheRestoreAsksForCountsOnce` and `aRecordThatIsDatedAheadMovesAlongAndIsNoRepeatOfOneWithItsOffset`.
+
+## With arrival time
+
+The range in doubt is gone. All ferries follow [one log of arrivals](../arrival-log.md), so a savepoint's time divides each partition at one offset. An offline savepoint and an older job have no such offset,
+but the savepoint has each lane's own, and the restore now names those. A refusal was weighed, but leaves no way on once the former Kafka is gone. The test is `AnotherKafkaTest.withArrivalTimeItAsksForJustWhatIsLacking`.

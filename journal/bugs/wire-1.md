@@ -5,5 +5,5 @@
 - **Cause.** Copies of one millisecond went by their home lanes' numbers.
 - **Fix.** From format 6 on, such a copy waits for its lane's next millisecond (`Timing.AFTER_ARRIVAL`), and so goes by its original's partition and offset. Changing only the cause would not do, since a bin would then apply a key's records in another order than later stages see.
 - **Cost.** Each such record passes through its bin's agenda and waits about 1 ms. Each busy lane gets up to one more frontier record a millisecond.
-- **Still open.** Records of different keys can still change places if two ferries copy them, since each dates them when it reads them. That takes more than eight lanes and more than one partition, or a takeover of the bridge. One order would need a single log of arrival times that all ferries follow. Late records under `COUNT_ON_ARRIVAL` still go by their lanes too.
-- **Test.** `ArrivalOrderTest`, whose second test is expected to fail.
+- **The rest.** Records of different keys still changed places if two ferries copied them, side by side or across a takeover, since each dated them when it read them. All ferries now follow [one log of arrivals](../arrival-log.md), which also has the cost.
+- **Test.** `ArrivalOrderTest`, with one ferry, with two, and with kills while copies are under way.

@@ -9,6 +9,7 @@ import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.graph.OwnTimers;
 import dev.tidewater.api.graph.PartitionKeys;
+import dev.tidewater.api.graph.Rules;
 import dev.tidewater.api.table.DeclaredTable;
 import java.time.Duration;
 import java.time.Instant;
@@ -215,8 +216,9 @@ public final class Flow {
             KeyedTable<K, T> table,
             BiFunction<V, @Nullable T, R> joiner,
             boolean needsRow) {
+        LookingUp<K, V, T, R> rows = new LookingUp<>(new ValueState<>("row", table.valueCodec), joiner, needsRow);
         return merge(name, table.keyCodec, table.changes(), values)
-                .process(name, new LookingUp<K, V, T, R>(new ValueState<>("row", table.valueCodec), joiner, needsRow));
+                .process(name, Rules.ofCaller() >= Rules.SIXTH ? new LatestRows<>(rows) : rows);
     }
 
     /// Brings two streams together by key, in order of time, in a stage called `name`.

@@ -44,7 +44,10 @@ public final class KeyedStream<K, V> {
         if (!flow.isSource(node)) {
             throw new IllegalArgumentException("records() must come straight after flow.source or flow.bridge");
         }
-        Envelope.Opener opener = (envelope, value) -> new Received<>(value, (Envelope) envelope);
+        return opened((envelope, value) -> new Received<>(value, (Envelope) envelope));
+    }
+
+    <R> KeyedStream<K, R> opened(Envelope.Opener opener) {
         return flow.add(id -> new Node.Transform(id, node, opener));
     }
 

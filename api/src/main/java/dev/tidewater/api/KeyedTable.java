@@ -1,6 +1,10 @@
 package dev.tidewater.api;
 
-import java.util.List;
+import dev.tidewater.api.graph.ChangePlace;
+import dev.tidewater.api.graph.Envelope;
+import dev.tidewater.api.graph.RejectedChange;
+import dev.tidewater.api.graph.Rules;
+import org.jspecify.annotations.Nullable;
 
 /// The latest value of each key of a topic of any size, from [Flow#keyedTable]. Its rows are state of each stage that
 /// joins with it.
@@ -20,10 +24,16 @@ public final class KeyedTable<K, V> {
         this.valueCodec = valueCodec;
     }
 
-    /// Each change as the key's new row, or as none.
+    Side<K, TableChange<V>> changes() {
+        KeyedStream<K, TableChange<V>> changes = Rules.ofCaller() >= Rules.SIXTH
+                ? records.opened((envelope, value) -> changeOf(value, ChangePlace.in((Envelope) envelope)))
+                : records.map(value -> changeOf(value, null));
+        return changes.byKey(new TableChangeCodec<>(Codecs.listOf(valueCodec)));
+    }
+
     @SuppressWarnings("unchecked")
-    Side<K, List<V>> changes() {
-        return records.<List<V>>map(value -> value instanceof Tombstone ? List.of() : List.of((V) value))
-                .byKey(Codecs.listOf(valueCodec));
+    private TableChange<V> changeOf(Object value, @Nullable ChangePlace place) {
+        boolean wasRejected = value instanceof RejectedChange;
+        return new TableChange<>(wasRejected || value instanceof Tombstone ? null : (V) value, wasRejected, place);
     }
 }

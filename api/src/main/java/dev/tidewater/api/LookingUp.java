@@ -10,23 +10,31 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param needsRow whether a value is dropped if its key has no row
 record LookingUp<K, V, T, R>(ValueState<T> row, BiFunction<V, @Nullable T, R> joiner, boolean needsRow)
-        implements KeyedFunction<K, Either<List<T>, V>, R> {
+        implements KeyedFunction<K, Either<TableChange<T>, V>, R> {
     @Override
     public List<State> states() {
         return List.of(row);
     }
 
     @Override
-    public void onEvent(Either<List<T>, V> either, Context<K, R> context) {
+    public void onEvent(Either<TableChange<T>, V> either, Context<K, R> context) {
         switch (either) {
-            case Either.Left<List<T>, V>(List<T> rows) when rows.isEmpty() -> context.remove(row);
-            case Either.Left<List<T>, V>(List<T> rows) -> context.put(row, rows.getFirst());
-            case Either.Right<List<T>, V>(V value) -> {
-                T found = context.get(row);
-                if (found != null || !needsRow) {
-                    context.emit(requireNonNull(joiner.apply(value, found), "a join gave null"));
-                }
-            }
+            case Either.Left<TableChange<T>, V>(TableChange<T> change) -> apply(change, context);
+            case Either.Right<TableChange<T>, V>(V value) -> join(value, context.get(row), context);
+        }
+    }
+
+    void apply(TableChange<T> change, Context<K, R> context) {
+        if (change.row() == null) {
+            context.remove(row);
+        } else {
+            context.put(row, change.row());
+        }
+    }
+
+    void join(V value, @Nullable T found, Context<K, R> context) {
+        if (found != null || !needsRow) {
+            context.emit(requireNonNull(joiner.apply(value, found), "a join gave null"));
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.kafka;
 
+import dev.tidewater.api.table.DeclaredTable;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Log;
@@ -127,11 +128,11 @@ public final class BlockingLog implements AutoCloseable {
     }
 
     /// Loads a topic up to these offsets as a shared table, and says how that has ended.
-    public TableLoad.Outcome tryAsTable(String topic, List<Long> ends) {
-        try (TableLoad load = new TableLoad(log, topic, ends, System.currentTimeMillis())) {
+    public TableLoad.Outcome tryAsTable(DeclaredTable<?, ?> table, List<Long> ends) {
+        try (TableLoad load = new TableLoad(log, table, ends, System.currentTimeMillis())) {
             while (load.outcome() == TableLoad.Outcome.PENDING) {
                 log.await(
-                        "records of " + topic,
+                        "records of " + table.topic(),
                         TIMEOUT,
                         () -> load.advance(System.currentTimeMillis()) || load.outcome() != TableLoad.Outcome.PENDING);
             }

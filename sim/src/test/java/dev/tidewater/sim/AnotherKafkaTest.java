@@ -1,6 +1,7 @@
 package dev.tidewater.sim;
 
 import static dev.tidewater.sim.Shop.TEXT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,12 +9,15 @@ import dev.tidewater.api.BridgeTime;
 import dev.tidewater.api.Flow;
 import dev.tidewater.api.KeyedStream;
 import dev.tidewater.api.TableTime;
+import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.savepoint.Allowances;
 import dev.tidewater.core.savepoint.Handover;
 import dev.tidewater.sim.cluster.World;
 import dev.tidewater.sim.log.SimFacts;
 import dev.tidewater.sim.log.SimPartition;
+import dev.tidewater.sim.log.Stored;
+import dev.tidewater.sim.world.Scheduler;
 import dev.tidewater.state.savepoint.Savepoint;
 import java.io.IOException;
 import java.time.Duration;
@@ -21,9 +25,13 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// A job moves to other brokers. The right answers come from what each test has sent.
 class AnotherKafkaTest {
@@ -126,6 +134,46 @@ class AnotherKafkaTest {
                     .singleElement()
                     .asString()
                     .contains("timestamp of " + Instant.ofEpochMilli(last.job().timeMs()));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void withArrivalTimeItAsksForJustWhatIsLacking(boolean isOffline) throws IOException {
+        try (Shop shop = bridging(BridgeTime.arrival())) {
+            World old = shop.kafka();
+            World next = shop.anotherKafka();
+            SimPartition input = Shop.first(old, "in");
+            AtomicBoolean sends = new AtomicBoolean(true);
+            shop.scheduler.every(20 * Scheduler.MS, () -> {
+                byte[] number = Long.toString(input.end()).getBytes(UTF_8);
+                if (sends.get()) {
+                    input.produce(new Stored.Payload(number, number, Map.of()));
+                }
+            });
+            shop.pass(2);
+            Savepoint last = isOffline ? shop.offline.save(() -> {}).orElseThrow() : shop.stop();
+            sends.set(false);
+            shop.restore(last, next, NEW_INPUT);
+            List<Long> named = Pattern.compile("in-0=(\\d+)")
+                    .matcher(shop.advice.getFirst())
+                    .results()
+                    .map(match -> Long.valueOf(match.group(1)))
+                    .toList();
+            for (Stored record : input.records()) {
+                byte[] key = Long.toString(record.offset()).getBytes(UTF_8);
+                int lane = (KeyHash.of(key, 0, key.length) & Integer.MAX_VALUE) % 2;
+                if (record.offset() >= named.get(named.size() == 1 ? 0 : 1 + lane)) {
+                    Shop.first(next, "in").produce(record.payload());
+                }
+            }
+            shop.pass(5);
+
+            assertThat(named).as("the offsets in %s", shop.advice).hasSize(isOffline ? 3 : 1);
+            assertThat(Stream.concat(Shop.read(old, "out").stream(), Shop.read(next, "out").stream()))
+                    .containsExactlyInAnyOrderElementsOf(input.records().stream()
+                            .map(record -> record.offset() + " 1")
+                            .toList());
         }
     }
 

@@ -22,11 +22,14 @@ import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Scheduler;
-import dev.tidewater.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 class ArrivalOrderTest {
@@ -42,16 +45,21 @@ class ArrivalOrderTest {
 
     @Test
     void aLaterStageSeesAPartitionInTheOrderOfItsOffsets() {
-        assertThat(outputWith(4)).hasSize(400).isSorted();
+        assertThat(outputWith(4, false)).hasSize(400).isSorted();
     }
 
     @Test
-    @KnownBug(id = "wire-1", failsWith = "is not sorted")
     void alsoIfTheBridgeHasSeveralFerries() {
-        assertThat(outputWith(16)).hasSize(400).isSorted();
+        assertThat(outputWith(16, false)).hasSize(400).isSorted();
     }
 
-    private static List<Integer> outputWith(int lanes) {
+    @ParameterizedTest
+    @ValueSource(ints = {4, 16})
+    void alsoIfFerriesEndWithSomeOfTheirCopiesUnderWay(int lanes) {
+        assertThat(outputWith(lanes, true)).hasSize(400).isSorted();
+    }
+
+    private static List<Integer> outputWith(int lanes, boolean kills) {
         JobSpec spec = new JobSpec(lanes, lanes, 1, 1, "secret", Map.of("in", List.of(0L, 0L)));
         Layout layout = new Layout(Flow.graphOf(new Regrouping("job"), Map.of()), spec);
         World world = World.of(layout, Setup.standard(2, 1), new Scheduler(null), new Dice(1));
@@ -61,6 +69,9 @@ class ArrivalOrderTest {
         for (int i = 0; i < 400; i++) {
             byte[] number = Integer.toString(i).getBytes(UTF_8);
             in.produce(new Stored.Payload(number, number, Map.of()));
+            if (kills && i % 100 == 99) {
+                killAtFirstCopy(world, cluster, lanes);
+            }
             world.scheduler().runFor(i % 10 == 9 ? 200 * MS : 0);
         }
         world.scheduler().runFor(5 * SECOND);
@@ -69,5 +80,19 @@ class ArrivalOrderTest {
                 .map(record -> Integer.valueOf(
                         new String(requireNonNull(record.payload().value()), UTF_8)))
                 .toList();
+    }
+
+    private static void killAtFirstCopy(World world, Cluster cluster, int lanes) {
+        LongSupplier copies = () -> IntStream.range(0, lanes)
+                .mapToObj(lane -> world.brokers().partition(new Partition("job.bridge.in", lane)))
+                .flatMap(lane -> lane.records().stream())
+                .filter(record -> record.payload().key() != null)
+                .count();
+        for (long before = copies.getAsLong(); copies.getAsLong() == before; ) {
+            world.scheduler().runFor(MS / 20);
+        }
+        cluster.workers().forEach(Node::kill);
+        cluster.workers().forEach(Node::start);
+        world.scheduler().runFor(15 * SECOND);
     }
 }

@@ -190,6 +190,83 @@ class KeyedTablesTest {
     }
 
     @Test
+    void aRowFromAClockFarAheadStaysReplacedThroughATakeover() {
+        World world = world(new Enriching("job", TableTime.loadedFirst(), false), 0);
+        topic(world, "rows").setProducersClock(ms -> ms);
+        Cluster cluster = new Cluster(world);
+        send(world, "rows", "k", "old", -70_000);
+        world.scheduler().runFor(20 * SECOND);
+        cluster.workers().forEach(KeyedTablesTest::restart);
+        send(world, "rows", "k", "new", 0);
+        for (int round = 0; round < 3; round++) {
+            world.scheduler().runFor(25 * SECOND);
+            send(world, "in", "k", "", 0);
+        }
+        world.scheduler().runFor(5 * SECOND);
+
+        assertThat(output(world)).containsExactly("new", "new", "new");
+        cluster.nodes().forEach(Node::kill);
+    }
+
+    @Test
+    void noEventGetsTheRowBeforeAChangeThatIsUnreadableOrTooLarge() {
+        World world = world(new Enriching("job", TableTime.loadedFirst(), false), 0);
+        send(world, "rows", "k", "stale", 0);
+        Cluster cluster = new Cluster(world);
+        for (byte[] row : List.of(new byte[] {-1}, "mended".getBytes(UTF_8), new byte[Graph.MAX_RECORD_BYTES])) {
+            topic(world, "rows").produce(new Stored.Payload(new byte[] {'k'}, row, Map.of()));
+            world.scheduler().runFor(10 * SECOND);
+            send(world, "in", "k", "", 0);
+            world.scheduler().runFor(5 * SECOND);
+        }
+
+        assertThat(output(world)).containsExactly("mended");
+        assertThat(topic(world, "job.rejects").records()).hasSize(2);
+        assertThat(requireNonNull(cluster.leader()).gaps().accept("rows"))
+                .singleElement()
+                .asString()
+                .contains("too large");
+        world.scheduler().runFor(10 * SECOND);
+        assertThat(output(world)).containsExactly("mended", "mended");
+        cluster.nodes().forEach(Node::kill);
+    }
+
+    private record Mirroring(String name) implements Job {
+        @Override
+        public void define(Flow flow, Params params) {
+            flow.bridge("rows", TEXT, TEXT, BridgeTime.arrival(), _ -> "deleted")
+                    .sink("out", TEXT);
+        }
+    }
+
+    @Test
+    void aPlainBridgeThatReadsDeletionsWaitsIfOneMayHaveBeenCompacted() {
+        JobSpec spec = new JobSpec(1, 4, 1, 2, "secret", Map.of("rows", List.of(0L)));
+        Layout layout = new Layout(Flow.graphOf(new Mirroring("job"), Map.of()), spec);
+        World world = World.of(layout, Setup.standard(2, 1), new Scheduler(null), new Dice(1));
+        SimPartition rows = topic(world, "rows");
+        send(world, "rows", "k", "first", 0);
+        Cluster cluster = new Cluster(world);
+        world.scheduler().runFor(30 * SECOND);
+        cluster.nodes().forEach(Node::kill);
+        rows.produce(new Stored.Payload("k".getBytes(UTF_8), null, Map.of()));
+        send(world, "rows", "other", "second", 0);
+        world.scheduler().runFor(2 * DAY_MS * MS);
+        Cleaner.compactSink(rows, rows.end());
+        cluster.nodes().forEach(Node::start);
+        world.scheduler().runFor(60 * SECOND);
+
+        assertThat(output(world)).containsExactly("first");
+        assertThat(requireNonNull(cluster.leader()).gaps().accept("rows"))
+                .singleElement()
+                .asString()
+                .contains("compaction");
+        world.scheduler().runFor(10 * SECOND);
+        assertThat(output(world)).containsExactly("first", "second");
+        cluster.nodes().forEach(Node::kill);
+    }
+
+    @Test
     void eventsWaitIfCompactionMayHaveRemovedAnUnreadTombstone() {
         World world = world(new Enriching("job", TableTime.loadedFirst(), false), 0);
         SimPartition rows = topic(world, "rows");

@@ -8,6 +8,7 @@ import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.api.graph.RejectedChange;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.api.guard.Guard;
 import dev.tidewater.api.sharing.Trials;
@@ -141,7 +142,7 @@ final class StageRun {
 
     /// Rejects a source's record if its key cannot be read, in the version that handles it at a time.
     void checkKey(long timeMs, byte[] cause, byte[] key, byte @Nullable [] value) {
-        attempt(timeMs, cause, new Bytes(key), value, _ -> {});
+        attempt(timeMs, cause, new Bytes(key), value, Envelope.NONE, _ -> {});
     }
 
     /// Fires every timer up to and including `timeMs`, with those that they set on the way.
@@ -154,6 +155,7 @@ final class StageRun {
                         Causes.ofTimer(lane.stage(), timer),
                         timer.key(),
                         null,
+                        Envelope.NONE,
                         step -> step.fire(timer));
             }
         }
@@ -176,6 +178,7 @@ final class StageRun {
                     cause,
                     new Bytes(key),
                     null,
+                    envelope,
                     step -> step.receive(
                             source.id(), tombstone.apply(Codecs.decode(source.keyCodec(), key)), envelope));
         } else if (value == null) {
@@ -189,6 +192,7 @@ final class StageRun {
                     cause,
                     new Bytes(key),
                     value,
+                    envelope,
                     step -> step.receive(root.id(), Codecs.decode(codec, value), envelope));
         }
     }
@@ -215,7 +219,8 @@ final class StageRun {
         return inheritance.takeStop();
     }
 
-    private void attempt(long timeMs, byte[] cause, Bytes key, byte @Nullable [] value, Consumer<Step> work) {
+    private void attempt(
+            long timeMs, byte[] cause, Bytes key, byte @Nullable [] value, Envelope envelope, Consumer<Step> work) {
         if (timeMs >= stopMs) {
             return;
         }
@@ -225,7 +230,7 @@ final class StageRun {
         Topology version = versionFor(key.array(), timeMs);
         Guard guard = Guard.ofThisThread();
         TableVersion shared = tables.apply(timeMs);
-        Supplier<Step> call = () -> {
+        Function<Consumer<Step>, Step> call = task -> {
             Step tried = new Step(
                     version,
                     store,
@@ -238,15 +243,11 @@ final class StageRun {
                     cause,
                     key,
                     Codecs.decode(codec, key.array()));
-            work.accept(tried);
+            task.accept(tried);
             return tried;
         };
         Step[] step = new Step[1];
-        Supplier<Step> settled = () -> {
-            Step[] last = new Step[1];
-            Trials.run(() -> last[0] = call.get(), () -> true);
-            return last[0];
-        };
+        Supplier<Step> settled = () -> settle(() -> call.apply(work));
         Runnable whole = () -> inheritance.call(
                 () -> step[0] = JobEnvironment.callWith(version.graph().loader(), () -> cold.untilWarm(settled)));
         String rejection = decisions.attempt(lane.stage(), timeMs, cause, whole);
@@ -259,9 +260,24 @@ final class StageRun {
         }
         if (rejection == null) {
             step[0].commit(onOutput, onExchange);
-        } else {
-            reject(timeMs, key.array(), value, rejection);
+            return;
         }
+        reject(timeMs, key.array(), value, rejection);
+        if (RejectedChange.isSentBy(version.graph(), root)) {
+            Supplier<Step> marked =
+                    () -> settle(() -> call.apply(each -> each.receive(root.id(), RejectedChange.MARK, envelope)));
+            if (guard.run(() ->
+                            step[0] = JobEnvironment.callWith(version.graph().loader(), marked))
+                    == null) {
+                step[0].commit(onOutput, onExchange);
+            }
+        }
+    }
+
+    private static Step settle(Supplier<Step> call) {
+        Step[] last = new Step[1];
+        Trials.run(() -> last[0] = call.get(), () -> true);
+        return last[0];
     }
 
     void reject(long timeMs, byte @Nullable [] key, byte @Nullable [] value, String reason) {

@@ -4,6 +4,7 @@ import dev.tidewater.api.BridgeTime;
 import dev.tidewater.api.BridgeTime.OwnTimestamps;
 import dev.tidewater.api.Headers;
 import dev.tidewater.api.graph.Bridging;
+import dev.tidewater.api.graph.ChangePlace;
 import dev.tidewater.api.graph.Envelope;
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Makes the records that one source's lane gets in a [JobTester].
 ///
-/// @param changedMs in a keyed table, the time of each key's last change
+/// @param changedMs in a keyed table, the latest time of each key's changes
 record TestedSource(Lane lane, Bridging bridging, Map<ByteBuffer, Long> changedMs) {
     /// The time of the rows that a keyed table loads first, which is before any event.
     private static final long LOADED_MS = -1;
@@ -46,12 +47,8 @@ record TestedSource(Lane lane, Bridging bridging, Map<ByteBuffer, Long> changedM
         long ownMs = isHistory && bridging.loadsFirst() ? LOADED_MS : stampMs + bridging.delayMs();
         long timeMs = isUsable ? ownMs : Long.MIN_VALUE;
         if (bridging.isTable() && key != null) {
-            timeMs = changedMs.merge(
-                    ByteBuffer.wrap(key.clone()),
-                    timeMs,
-                    (earlierMs, nextMs) -> earlierMs == Long.MIN_VALUE
-                            ? nextMs
-                            : Bridging.Table.timeAfter(earlierMs, nextMs, laneMs(clockMs)));
+            long latestMs = changedMs.merge(ByteBuffer.wrap(key.clone()), timeMs, Math::max);
+            envelope = new ChangePlace(0, 0, offset, latestMs).toEnvelope(stampMs);
         }
         long laneMs = isUsable && key != null && key.length > 0 ? laneMs(clockMs) : Math.max(0, laneMs(clockMs));
         return new Sent(

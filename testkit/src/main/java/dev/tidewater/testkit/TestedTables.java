@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.SharedTable;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.table.DeclaredTable;
 import dev.tidewater.api.table.Rows;
@@ -55,8 +56,10 @@ final class TestedTables {
     void sendBytes(String topic, long clockMs, byte @Nullable [] key, byte @Nullable [] value) {
         long fromMs =
                 isLoading ? Long.MIN_VALUE : requireNonNull(declared.get(topic)).effectiveMs(clockMs);
-        TableDraft draft =
-                new TableDraft(histories.getFirst().at(fromMs).tables().getOrDefault(topic, Rows.NONE));
+        TableDraft draft = new TableDraft(
+                histories.getFirst().at(fromMs).tables().getOrDefault(topic, Rows.NONE),
+                SharedTable.MAX_BYTES,
+                requireNonNull(declared.get(topic)).hasJsonKeys());
         String refusal = draft.put(key == null ? null : key.clone(), value == null ? null : value.clone());
         if (refusal != null) {
             throw new IllegalArgumentException(

@@ -11,10 +11,13 @@ import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Params;
 import dev.tidewater.api.TableTime;
-import dev.tidewater.testing.KnownBug;
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.api.graph.GraphChange;
+import dev.tidewater.api.graph.Rules;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -64,12 +67,22 @@ class KeyedTableTest {
 
         assertThatThrownBy(() -> tester.upgrade(job, Map.of("join", "added"), "known"))
                 .hasMessageContainingAll("'added' would lack the rows", "savepoint --final");
-        assertThatThrownBy(() -> tester.upgrade(job, Map.of(), "all/row"))
+        assertThatThrownBy(() -> tester.upgrade(job, Map.of(), "all"))
                 .hasMessageContaining("'all' would lack the rows");
         tester.upgrade(job);
         tester.send("trips", "van", "third");
         tester.advanceTo(70_000);
         assertThat(output(tester, "all")).endsWith("third south");
+    }
+
+    @Test
+    void aJoinOfTheFifthRulesKeepsItsRowsInAnUpgrade() {
+        Job job = new Enriching("job", TableTime.loadedFirst());
+        Graph old = Rules.during(Rules.FIFTH, () -> Flow.graphOf(job, Map.of()));
+        GraphChange change = new GraphChange(old, Flow.graphOf(job, Map.of()), Set.of());
+
+        assertThat(old.rules()).isEqualTo(Rules.FIFTH);
+        assertThat(change.refusal(Set::of)).isEmpty();
     }
 
     @Test
@@ -132,7 +145,6 @@ class KeyedTableTest {
     }
 
     @Test
-    @KnownBug(id = "wire-7", failsWith = "trip north")
     void soDoesOneAfterAClockThatIsFarAhead() {
         JobTester tester = tester(TableTime.loadedFirst());
         tester.advanceTo(5_000);
@@ -143,14 +155,36 @@ class KeyedTableTest {
     }
 
     @Test
-    @KnownBug(id = "tables-2", failsWith = "trip north")
     void noEventGetsARowThatAnUnreadableChangeHasReplaced() {
         JobTester tester = tester(TableTime.loadedFirst());
         tester.send("fleets", "van", "north");
         tester.advanceTo(5_000);
         tester.sendBytes("fleets", "van".getBytes(UTF_8), new byte[] {(byte) 0xff});
 
-        assertThat(answersAMinuteIn(tester)).doesNotContain("trip north");
+        assertThat(answersAMinuteIn(tester)).isEmpty();
+        tester.send("trips", "van", "another");
+        tester.advanceTo(62_000);
+        assertThat(tester.rejects().toString()).contains("the key's row is not known");
+
+        tester.send("fleets", "van", "south");
+        tester.advanceTo(64_000);
+        tester.send("trips", "van", "mended");
+        tester.delete("fleets", "van");
+        tester.advanceTo(66_000);
+        tester.send("trips", "van", "deleted");
+        tester.advanceTo(67_000);
+        assertThat(output(tester, "all")).containsExactly("mended south", "deleted null");
+        assertThat(tester.stateSize()).isZero();
+    }
+
+    @Test
+    void aDeletionOutlastsTheRowThatItHasOvertakenAndLeavesNoState() {
+        JobTester tester = tester(TableTime.withHistory());
+        tester.send("fleets", "van", "north", 50_000);
+        tester.delete("fleets", "van");
+
+        assertThat(answersAMinuteIn(tester)).containsExactly("trip null");
+        assertThat(tester.stateSize()).isZero();
     }
 
     private static List<String> answersAMinuteIn(JobTester tester) {

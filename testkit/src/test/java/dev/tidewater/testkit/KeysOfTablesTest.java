@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
-import dev.tidewater.testing.KnownBug;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -55,9 +54,9 @@ class KeysOfTablesTest {
     void aKeyWithTwoRowsRejectsItsReadersUntilOneIsDeleted() {
         for (JobTester tester : new JobTester[] {lookingUp(Zone.class, Zone::new), lookingUp(Plain.class, Plain::of)}) {
             write(tester, "{'zone':1}", "old");
-            write(tester, "{ 'zone':1}", "new");
+            write(tester, "{'unread':0,'zone':1}", "new");
             write(tester, "{'zone':2}", "same");
-            write(tester, "{ 'zone':2}", "same");
+            write(tester, "{'unread':0,'zone':2}", "same");
             tester.send("in", "k", 1);
             tester.send("in", "k", 2);
             write(tester, "{'zone':1}", null);
@@ -70,14 +69,26 @@ class KeysOfTablesTest {
     }
 
     @Test
-    @KnownBug(id = "wire-4", failsWith = "the deleted row")
     void aRowIsDeletedUnderAnotherSpelling() {
         JobTester tester = lookingUp(Zone.class, Zone::new);
         write(tester, "{'zone':1}", "old");
         write(tester, "{ 'zone':1}", null);
         tester.send("in", "k", 1);
 
-        assertThat(Defined.output(tester)).as("the deleted row").doesNotContain("old");
+        assertThat(Defined.output(tester)).as("the deleted row").containsExactly("null");
+    }
+
+    @Test
+    void theLatestRecordWinsUnderAnySpelling() {
+        JobTester tester = lookingUp(Zone.class, Zone::new);
+        write(tester, "{'zone':10,'b':1.0,'c':null}", "old");
+        write(tester, "{'b':1, 'zone':10}", "new");
+        tester.send("in", "k", 10);
+        write(tester, "{'b':1, 'zone':10}", null);
+        tester.advanceTo(10_000);
+        tester.send("in", "k", 10);
+
+        assertThat(Defined.output(tester)).containsExactly("new", "null");
     }
 
     @Test

@@ -19,18 +19,7 @@ public record Bridging(
         @Nullable Table table,
         @Nullable Instant start) {
     /// What a keyed table adds. See [dev.tidewater.api.TableTime].
-    public record Table(long delayMs, boolean loadsFirst) {
-        /// Timestamps that differ by no more than this may come from two clocks that are both taken as right.
-        public static final long MOST_STEP_BACK_MS = 10_000;
-
-        /// The time of a change, given that of its key's change before it, which it does not overtake by a short step.
-        ///
-        /// @param passedMs the time that the table has reached
-        public static long timeAfter(long earlierMs, long ownMs, long passedMs) {
-            long backMs = earlierMs - Math.max(ownMs, passedMs);
-            return backMs > 0 && backMs <= MOST_STEP_BACK_MS ? earlierMs : ownMs;
-        }
-    }
+    public record Table(long delayMs, boolean loadsFirst) {}
 
     public static final Bridging UNDECLARED = new Bridging(null);
 

@@ -26,6 +26,7 @@ public final class DeclaredTable<K, V> extends ComputedView<Map<K, V>> implement
     private final Codec<K> keyCodec;
     private final Codec<V> valueCodec;
     private final long delayMs;
+    private final boolean hasJsonKeys;
     private final ClassLoader loader = Thread.currentThread().getContextClassLoader();
     private final boolean hidesUnreadableRows = Rules.ofCaller() < Rules.SIXTH;
     private volatile boolean isOpen = true;
@@ -39,6 +40,7 @@ public final class DeclaredTable<K, V> extends ComputedView<Map<K, V>> implement
         this.keyCodec = TopicCodecs.ofInput(keyCodec);
         this.valueCodec = TopicCodecs.ofInput(valueCodec);
         this.delayMs = delay.toMillis();
+        this.hasJsonKeys = keyCodec.storedForm().kind().equals("json");
     }
 
     public String topic() {
@@ -51,6 +53,10 @@ public final class DeclaredTable<K, V> extends ComputedView<Map<K, V>> implement
 
     public Codec<V> valueCodec() {
         return valueCodec;
+    }
+
+    public boolean hasJsonKeys() {
+        return hasJsonKeys;
     }
 
     /// When a change with this timestamp takes effect, unless it comes late.

@@ -31,6 +31,8 @@ public final class Row {
     /// Two versions of a job run side by side during an upgrade.
     private volatile List<Decoded> decoded = List.of();
 
+    private volatile byte @Nullable [] plainKey;
+
     public Row(byte[] key, byte @Nullable [] value) {
         this.key = key;
         this.value = value;
@@ -42,6 +44,16 @@ public final class Row {
 
     public byte @Nullable [] value() {
         return value;
+    }
+
+    /// See [JsonKeys#plain].
+    byte[] plainKey() {
+        byte[] plain = plainKey;
+        if (plain == null) {
+            plain = JsonKeys.plain(key);
+            plainKey = Arrays.equals(plain, key) ? key : plain;
+        }
+        return plain;
     }
 
     /// What it counts as towards [SharedTable#MAX_BYTES].

@@ -1,9 +1,16 @@
 package dev.tidewater.api.table;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
 import dev.tidewater.api.SharedTable;
 import dev.tidewater.api.graph.Graph;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -16,14 +23,21 @@ public final class TableDraft {
     private final Rows base;
     private final SortedMap<byte[], Row> changes = new TreeMap<>(Arrays::compareUnsigned);
     private final long mostBytes;
+    private final boolean hasJsonKeys;
     private long bytes;
 
+    /// By their plain spellings, the keys that may have rows. It is made for the first change.
+    private @Nullable Map<ByteBuffer, List<byte[]>> spellings;
+
     public TableDraft(Rows base) {
-        this(base, SharedTable.MAX_BYTES);
+        this(base, SharedTable.MAX_BYTES, false);
     }
 
     /// With more room, for a caller that asks whether it [#fits] once it has put all changes.
-    public TableDraft(Rows base, long mostBytes) {
+    ///
+    /// @param hasJsonKeys whether a change replaces its key's row under any spelling; see [JsonKeys]
+    public TableDraft(Rows base, long mostBytes, boolean hasJsonKeys) {
+        this.hasJsonKeys = hasJsonKeys;
         this.mostBytes = mostBytes;
         this.base = base;
         this.bytes = base.bytes();
@@ -38,20 +52,47 @@ public final class TableDraft {
         if (change.bytes() - SharedTable.ROW_BYTES > Graph.MAX_RECORD_BYTES) {
             return TOO_LARGE;
         }
-        int index = base.indexOf(key);
-        Row original = index < 0 ? new Row(key, null) : base.all().get(index);
-        long after =
-                bytes + change.bytes() - changes.getOrDefault(key, original).bytes();
+        List<byte[]> replaced = hasJsonKeys ? spellingsOf(change) : List.of(key);
+        long after = bytes + change.bytes();
+        for (byte[] old : replaced) {
+            after -= changes.getOrDefault(old, original(old)).bytes();
+        }
         if (after > mostBytes) {
             return FULL;
         }
         bytes = after;
-        if (Arrays.equals(value, original.value())) {
-            changes.remove(key);
-        } else {
-            changes.put(key, change);
+        if (hasJsonKeys) {
+            replaced.forEach(old -> set(new Row(old, null)));
+            spellings().compute(ByteBuffer.wrap(change.plainKey()), (_, _) -> value == null ? null : List.of(key));
         }
+        set(change);
         return null;
+    }
+
+    private Row original(byte[] key) {
+        int index = base.indexOf(key);
+        return index < 0 ? new Row(key, null) : base.all().get(index);
+    }
+
+    private void set(Row change) {
+        if (Arrays.equals(change.value(), original(change.key()).value())) {
+            changes.remove(change.key());
+        } else {
+            changes.put(change.key(), change);
+        }
+    }
+
+    private List<byte[]> spellingsOf(Row change) {
+        return spellings().getOrDefault(ByteBuffer.wrap(change.plainKey()), List.of());
+    }
+
+    private Map<ByteBuffer, List<byte[]>> spellings() {
+        if (spellings == null) {
+            spellings = base.all().stream()
+                    .collect(groupingBy(
+                            row -> ByteBuffer.wrap(row.plainKey()), HashMap::new, mapping(Row::key, toList())));
+        }
+        return spellings;
     }
 
     public boolean fits() {

@@ -84,7 +84,11 @@ final class Committer {
             unrunRejects = 0;
         }
         step.profiler.onRecord();
-        return finishTimer(bin, rejection, input, kept);
+        boolean isDone = finishTimer(bin, rejection, input, kept);
+        if (isDone && rejection != null && programs.at(step.timeMs).marksRejected()) {
+            produceOutputs(bin, kept);
+        }
+        return isDone;
     }
 
     /// The same for a timer or a window's closing, which says nothing about the lane's records.

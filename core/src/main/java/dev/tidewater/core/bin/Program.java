@@ -11,6 +11,7 @@ import dev.tidewater.api.graph.FixedWindows;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.graph.OwnTimers;
+import dev.tidewater.api.graph.RejectedChange;
 import dev.tidewater.api.guard.Failure;
 import dev.tidewater.api.sharing.Fork;
 import dev.tidewater.api.sharing.Handout;
@@ -291,7 +292,17 @@ final class Program {
         first.accept(requireNonNull(decodeValue(value), "a value is null"));
     }
 
-    /// The same on a [Total].
+    /// Follows the rejection of a record. Returns whether the step now has a [RejectedChange] for a table's joins.
+    /// It has none if the key cannot be read, and then no value can have that key either.
+    boolean marksRejected() {
+        if (!RejectedChange.isSentBy(layout.graph(), layout.graph().nodes().get(stage.root()))) {
+            return false;
+        }
+        step.undo();
+        return step.guard.run(callOf(() -> first.accept(RejectedChange.MARK))) == null;
+    }
+
+    /// Runs the step that has begun on a [Total]. Returns why it is rejected, or null.
     @Nullable
     String runTotal(Slice content) {
         String reason = guarded(() -> {

@@ -18,7 +18,7 @@ final class BridgeClock {
 
     final AppendOrder appendOrder = new AppendOrder();
 
-    private final ChangeOrder changeOrder;
+    final ChangeOrder changeOrder;
     private long timeMs;
     private LateRecords late;
 
@@ -97,7 +97,8 @@ final class BridgeClock {
         return switch (timing) {
             case OWN_OR_ARRIVAL, OWN_OR_REJECTED ->
                 stampMs > SourceOrder.FIRST_MS && stampMs <= presentMs + MOST_AHEAD_MS ? stampMs : 0;
-            case ARRIVAL, AFTER_ARRIVAL -> Math.max(passedMs(), presentMs);
+            case AFTER_ARRIVAL -> passedMs();
+            case ARRIVAL -> Math.max(passedMs(), presentMs);
             case null -> stampMs > presentMs + SourceTime.SKEW_MS ? passedMs() : Math.max(passedMs(), stampMs);
         };
     }
@@ -107,17 +108,19 @@ final class BridgeClock {
         if (!isDeclared && sorts() && record.isStampedByBroker()) {
             return appendOrder.date(partition, record.timestampMs(), passedMs(), presentMs);
         }
-        if (isTable && sorts() && record.offset() >= stamps.loadedBefore()) {
-            long ownMs = stampOf(record, stamps);
-            return record.isStampedByBroker()
-                    ? appendOrder.dateChange(partition, record.timestampMs(), ownMs, presentMs)
-                    : changeOrder.date(partition, record.keyHash(), timeOf(ownMs), passedMs(), presentMs);
+        if (isChange(record, stamps) && record.isStampedByBroker()) {
+            return appendOrder.dateChange(partition, record.timestampMs(), stampOf(record, stamps), presentMs);
         }
         long copyMs = timeOf(stampOf(record, stamps));
         if (!sorts()) {
             advanceTo(copyMs);
         }
         return copyMs;
+    }
+
+    /// Whether it is a keyed table's record that waits for its time.
+    boolean isChange(LogRecord record, TableStamps stamps) {
+        return isTable && sorts() && record.offset() >= stamps.loadedBefore();
     }
 
     long stampOf(LogRecord record, TableStamps stamps) {
@@ -129,6 +132,11 @@ final class BridgeClock {
         if (copyMs <= timeMs) {
             late = late.plus(new LateRecords(1, copyMs == 0 ? 0 : presentMs - copyMs));
         }
+    }
+
+    /// Takes the time of an entry of the [ArrivalLog], as far as that can be right.
+    void onArrivals(long entryMs) {
+        advanceTo(Math.min(entryMs, presentMs + SourceTime.SKEW_MS));
     }
 
     void advanceTo(long toMs) {

@@ -3,7 +3,9 @@ package dev.tidewater.core.bridge;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.ForeignCopies;
 import dev.tidewater.api.graph.Bridging;
+import dev.tidewater.api.graph.ChangePlace;
 import dev.tidewater.api.graph.Envelope;
+import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.PartitionKeys;
 import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.Appender;
@@ -52,7 +54,7 @@ public final class Ferry implements AutoCloseable {
     private static final long PROBE_MS = 100;
     private static final long ANNOUNCE_MS = 50;
 
-    /// Ends a turn at a record whose [SizeLimit] or time is not known yet. A later turn begins with it.
+    /// Ends a turn at a record that lacks its [SizeLimit], its time or consent. A later turn begins with it.
     private static final class NotYet extends RuntimeException {
         NotYet() {
             super(null, null, false, false);
@@ -76,6 +78,8 @@ public final class Ferry implements AutoCloseable {
     private final Merge merge = new Merge();
     private final DecompressionBudget decompressed = new DecompressionBudget();
     private final Arrears arrears = new Arrears();
+    private final ArrivalLog arrivalLog;
+    private final ArrivalOrder arrivalOrder;
     private final BridgeClock clock;
     private final List<TableStamps> tableStamps = new ArrayList<>();
     private final Migration migration;
@@ -131,7 +135,12 @@ public final class Ferry implements AutoCloseable {
         this.limit = limit;
         this.isTable = Bridging.of(layout.graph(), share.stage().topic()).isTable();
         this.gaps = new GapWatch(
-                log, share.stage(), isTable, start, spec.startMs(share.stage().topic()), onSkip);
+                log,
+                share.stage(),
+                readsDeletions(layout.graph()),
+                start,
+                spec.startMs(share.stage().topic()),
+                onSkip);
         Salvage salvage = start.knownGaps().salvage();
         this.stale = salvage == null || salvage.isPassedBy(start.offsets())
                 ? null
@@ -144,11 +153,29 @@ public final class Ferry implements AutoCloseable {
         this.homes = new Appender[share.home().lanes()];
         Arrays.setAll(homes, home -> log.appender(share.home().partition(home)));
         this.toldMs = new long[homes.length];
+        this.arrivalLog = new ArrivalLog(
+                log,
+                share.home().partition(0),
+                signer,
+                new LaneId(share.home().index(), 0),
+                rewinds.rollbackNumber(),
+                start);
+        this.arrivalOrder = new ArrivalOrder(
+                log, share.stage(), arrivalLog, merge, entry -> appendFrontier(0, 0, entry.toHeader()));
     }
 
     /// Says whether the job may read the envelopes of the records that are still to be copied.
     public void copyEnvelopes(boolean areRead) {
         copiesEnvelopes = areRead;
+    }
+
+    /// Hears of the job's newest version.
+    public void onVersion(Graph newest) {
+        gaps.mindDeletions(readsDeletions(newest));
+    }
+
+    private boolean readsDeletions(Graph version) {
+        return Bridging.sourceOf(version.nodes(), share.stage().topic()).tombstone() != null;
     }
 
     /// Hears which gaps the operator has accepted.
@@ -204,6 +231,9 @@ public final class Ferry implements AutoCloseable {
                 log.recountPartitions();
             }
         }
+        if (clock.timing() != Timing.AFTER_ARRIVAL && heldMs == Long.MAX_VALUE) {
+            arrivalLog.standBy(nowMs);
+        }
         release(presentMs);
         gaps.beginTurn(presentMs, merge);
         if (gaps.isWaiting()) {
@@ -214,7 +244,7 @@ public final class Ferry implements AutoCloseable {
         boolean isSalvaging = stale != null && stale.advance(sliceItems, declared.delayMs());
         Merge.Turn turn;
         try {
-            turn = isLoading ? load(nowMs, presentMs) : take(presentMs);
+            turn = isLoading ? load(nowMs, presentMs) : take(nowMs, presentMs);
         } catch (NotYet _) {
             turn = new Merge.Turn(0, 0, 0);
         }
@@ -225,7 +255,7 @@ public final class Ferry implements AutoCloseable {
                     Math.min(Math.min(turn.boundMs(), arrears.boundMs()), Math.min(heldMs, unknownPartitionsBoundMs()))
                             - 1);
             announce(nowMs);
-            hasTime |= turn.boundMs() > 0;
+            hasTime |= turn.boundMs() > 0 || arrivalLog.lastMs() > 0;
         }
         return turn.taken();
     }
@@ -252,11 +282,13 @@ public final class Ferry implements AutoCloseable {
         return new Merge.Turn(taken.orElse(0), 0, 0);
     }
 
-    private Merge.Turn take(long presentMs) {
+    private Merge.Turn take(long nowMs, long presentMs) {
         return spec.format() == Formats.FIRST && merge.isBefore(migration)
                 ? takeOldBacklog(presentMs)
                 : switch (clock.timing()) {
-                    case ARRIVAL, AFTER_ARRIVAL -> merge.takeOnArrival(sliceItems, presentMs, this::copy);
+                    case AFTER_ARRIVAL ->
+                        arrivalOrder.take(sliceItems, nowMs, presentMs, clock::onArrivals, this::copy);
+                    case ARRIVAL -> merge.takeOnArrival(sliceItems, presentMs, this::copy);
                     case OWN_OR_ARRIVAL, OWN_OR_REJECTED ->
                         awaitsTime && !hasTime
                                 ? merge.scanAll(sliceItems, clock.latenessMs(), clock.passedMs(), presentMs)
@@ -343,6 +375,9 @@ public final class Ferry implements AutoCloseable {
         int mostBytes = Copies.isTooLarge(record, Topic.MAX_FORWARD_BYTES)
                 ? limit.mostBytes(bridged, record.offset()).orElseThrow(NotYet::new)
                 : Topic.MAX_FORWARD_BYTES;
+        if (isTable && Copies.isTooLarge(record, mostBytes) && !gaps.passesTooLarge(partition, record.offset())) {
+            throw new NotYet();
+        }
         int home = Copies.shape(key, value, share.home(), mostBytes);
         long timeMs = clock.date(partition, record, tableStamps.get(partition));
         if (timeMs == 0 && !hasTime && clock.timing() == Timing.OWN_OR_ARRIVAL) {
@@ -364,20 +399,24 @@ public final class Ferry implements AutoCloseable {
                             mayBeLate || !clock.sorts() ? clock.timing() : Timing.OWN_OR_ARRIVAL)
                     .write(origin, signer, new LaneId(share.home().index(), home), key, value);
             originBytes.set(origin);
-            homes[home].append(key, value, RollbackHeader.with(rewinds.rollbackNumber(), headersOf(record, mostBytes)));
+            ChangePlace place = clock.isChange(record, tableStamps.get(partition)) && !record.isStampedByBroker()
+                    ? clock.changeOrder.place(
+                            partition, spec.startMs(bridged.topic()), originOffset(bridged, record.offset()), timeMs)
+                    : null;
+            homes[home].append(
+                    key, value, RollbackHeader.with(rewinds.rollbackNumber(), headersOf(record, mostBytes, place)));
         }
     }
 
-    private Header[] headersOf(LogRecord record, int mostBytes) {
+    private Header[] headersOf(LogRecord record, int mostBytes, @Nullable ChangePlace place) {
         if (Copies.isTooLarge(record, mostBytes)) {
             return new Header[] {headers[0], Copies.tooLargeHeader(mostBytes)};
         }
-        return copiesEnvelopes
-                ? new Header[] {
-                    headers[0],
-                    new Header(Envelope.HEADER, Slice.of(record.envelope().toBytes()))
-                }
-                : headers;
+        if (!copiesEnvelopes) {
+            return headers;
+        }
+        Envelope envelope = place == null ? record.envelope() : place.toEnvelope(record.timestampMs());
+        return new Header[] {headers[0], new Header(Envelope.HEADER, Slice.of(envelope.toBytes()))};
     }
 
     /// In the first format, only one lane's ledger knew of a partition's losses.
@@ -407,7 +446,7 @@ public final class Ferry implements AutoCloseable {
 
     /// Lets the copies of an earlier millisecond count.
     private void release(long presentMs) {
-        if (!unreleased.isEmpty() && presentMs > clock.timeMs()) {
+        if (!unreleased.isEmpty() && presentMs > clock.timeMs() && !arrivalLog.isWithinEntry()) {
             clock.advanceTo(clock.timeMs() + 1);
             for (int home = unreleased.nextSetBit(0); home >= 0; home = unreleased.nextSetBit(home + 1)) {
                 toldMs[home] = clock.timeMs();
@@ -427,9 +466,10 @@ public final class Ferry implements AutoCloseable {
         }
     }
 
-    private void appendFrontier(int home, long timeMs) {
+    private void appendFrontier(int home, long timeMs, Header... others) {
         Control frontier = hasFenced ? new Control.FencingFrontier(timeMs) : new Control.Frontier(timeMs);
-        frontier.appendTo(homes[home], signer, new LaneId(share.home().index(), home), rewinds.rollbackNumber());
+        frontier.appendTo(
+                homes[home], signer, new LaneId(share.home().index(), home), rewinds.rollbackNumber(), others);
     }
 
     /// What will be true once all that it has appended is acknowledged.
@@ -444,7 +484,8 @@ public final class Ferry implements AutoCloseable {
                 clock.late(),
                 clock.waitingMs(),
                 hasFenced,
-                gaps.gaps());
+                gaps.gaps(),
+                arrivalLog.place());
     }
 
     /// How far it is behind, while there is a backlog. The wait for the declared lateness does not count.
@@ -476,8 +517,11 @@ public final class Ferry implements AutoCloseable {
         if (isScanning) {
             return 0;
         }
-        if (!unreleased.isEmpty()) {
+        if (!unreleased.isEmpty() && !arrivalLog.isWithinEntry()) {
             return 1;
+        }
+        if (clock.timing() == Timing.AFTER_ARRIVAL) {
+            return clock.presentMs() <= arrivalLog.lastMs() ? 1 : ArrivalOrder.IDLE_MS;
         }
         long untilAnnouncementMs = announcedMs + ANNOUNCE_MS - nowMs;
         return Math.min(probedMs + PROBE_MS - nowMs, untilAnnouncementMs > 0 ? untilAnnouncementMs : Long.MAX_VALUE);
@@ -486,5 +530,6 @@ public final class Ferry implements AutoCloseable {
     @Override
     public void close() {
         merge.close();
+        arrivalLog.close();
     }
 }

@@ -15,7 +15,9 @@ public record Gap(Kind kind, int partition, long from, long to) {
         /// The partition now starts at `to`.
         DELETED,
         /// Compaction has removed some of them, and they were old enough for that to include tombstones.
-        COMPACTED
+        COMPACTED,
+        /// A keyed table's change is too large to be copied, so not even its key reaches the joins.
+        TOO_LARGE
     }
 
     /// Says what has happened.
@@ -24,6 +26,7 @@ public record Gap(Kind kind, int partition, long from, long to) {
         return switch (kind) {
             case DELETED -> offsets + " were deleted before the job had read them";
             case COMPACTED -> "compaction may have removed unread deletions from " + offsets;
+            case TOO_LARGE -> offsets + " hold a change that is too large to read";
         };
     }
 }

@@ -21,22 +21,25 @@ final class GapWatch {
 
     private final Log log;
     private final Stage bridge;
-    private final boolean isTable;
+
     private final Consumer<Skip> onSkip;
     private final Set<Gap> open = new TreeSet<>(Gap.BY_PLACE);
     private Gaps recorded;
+    private boolean mindsDeletions;
     private long levelMs;
     private long presentMs;
     private @Nullable LevelCheck check;
 
     /// @param startMs the time of the savepoint that the job began with, or 0
-    GapWatch(Log log, Stage bridge, boolean isTable, Progress start, long startMs, Consumer<Skip> onSkip) {
+    GapWatch(Log log, Stage bridge, boolean mindsDeletions, Progress start, long startMs, Consumer<Skip> onSkip) {
         this.log = log;
         this.bridge = bridge;
-        this.isTable = isTable;
+        this.mindsDeletions = mindsDeletions;
         this.onSkip = onSkip;
         this.recorded = start.knownGaps();
-        this.levelMs = recorded.levelMs() > 0 ? recorded.levelMs() : Math.max(start.heardMs(), startMs);
+        this.levelMs = recorded.levelMs() > 0
+                ? recorded.levelMs()
+                : Math.max(Math.max(start.heardMs(), start.timeMs()), startMs);
     }
 
     /// @param excusedTo what goes missing before this offset needs no consent
@@ -45,8 +48,7 @@ final class GapWatch {
         return new OutsideReader.Guide() {
             @Override
             public boolean passes(Gap gap) {
-                if (gap.to() > historyEnd && !recorded.accepts(gap)) {
-                    open.add(gap);
+                if (!GapWatch.this.passes(gap, historyEnd)) {
                     return false;
                 }
                 if (gap.kind() == Gap.Kind.DELETED) {
@@ -57,7 +59,7 @@ final class GapWatch {
 
             @Override
             public long mindsTombstonesFrom() {
-                return isTable ? historyEnd : Long.MAX_VALUE;
+                return mindsDeletions ? historyEnd : Long.MAX_VALUE;
             }
 
             @Override
@@ -65,6 +67,26 @@ final class GapWatch {
                 return presentMs - levelMs;
             }
         };
+    }
+
+    /// Whether a table may go on without the change at an offset.
+    boolean passesTooLarge(int partition, long offset) {
+        return passes(
+                new Gap(Gap.Kind.TOO_LARGE, partition, offset, offset + 1),
+                recorded.readTo().getOrDefault(partition, 0L));
+    }
+
+    private boolean passes(Gap gap, long excusedTo) {
+        boolean passes = gap.to() <= excusedTo || recorded.accepts(gap);
+        if (!passes) {
+            open.add(gap);
+        }
+        return passes;
+    }
+
+    /// Says whether the job reads the topic's deletions.
+    void mindDeletions(boolean areRead) {
+        mindsDeletions = areRead;
     }
 
     void onRecorded(Gaps gaps) {
@@ -79,7 +101,7 @@ final class GapWatch {
         if (levelMs <= 0) {
             levelMs = presentMs;
         }
-        if (isTable
+        if (mindsDeletions
                 && (check == null || (Math.abs(presentMs - check.askedMs) >= LEVEL_CHECK_MS && isOver(check, merge)))) {
             List<Partition> partitions =
                     merge.positions().keySet().stream().map(bridge::partition).toList();
@@ -101,7 +123,7 @@ final class GapWatch {
 
     /// What is to be recorded.
     Gaps gaps() {
-        return new Gaps(List.copyOf(open), List.of(), isTable ? levelMs : 0);
+        return new Gaps(List.copyOf(open), List.of(), mindsDeletions ? levelMs : 0);
     }
 
     Optional<String> notice() {

@@ -7,6 +7,7 @@ import dev.tidewater.core.log.Partition;
 import java.util.OptionalLong;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /// One partition of a bridged topic: its next records, and what is known of the timestamps that are still to come.
@@ -85,9 +86,27 @@ final class Inflow implements AutoCloseable {
 
     /// Hands on up to `limit` fetched records, and returns how many.
     int take(int limit, Receiver receiver) {
+        return takeBefore(Long.MAX_VALUE, limit, receiver);
+    }
+
+    /// The offset after its next record and those behind it that fit, or else its position.
+    long fetchedEnd(int limit, Predicate<LogRecord> fits) {
+        LogRecord head = records.peek();
+        long[] end = {head == null ? records.position() : head.offset() + 1};
+        if (head != null) {
+            records.preview(limit, record -> end[0] = fits.test(record) ? record.offset() + 1 : end[0]);
+        }
+        budget.onRead(records);
+        return end[0];
+    }
+
+    /// Like [#take], for the records before an offset.
+    int takeBefore(long end, int limit, Receiver receiver) {
         headStampMs = OptionalLong.empty();
         int taken = 0;
-        for (LogRecord record; taken < limit && (record = records.peek()) != null; records.advance(), taken++) {
+        for (LogRecord record;
+                taken < limit && (record = records.peek()) != null && record.offset() < end;
+                records.advance(), taken++) {
             if (record.offset() >= scout.position()) {
                 onStamp.accept(record.timestampMs());
             }

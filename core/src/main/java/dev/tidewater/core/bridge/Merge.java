@@ -26,6 +26,11 @@ final class Merge implements AutoCloseable {
     /// Each scan has a reader, with the memory of what that has fetched.
     private static final int MOST_SCANS = 8;
 
+    /// Bounds the records that arrive in one millisecond, which have to fit the heap. Each counts as some bytes more.
+    private static final int MOST_BYTES_AT_ONCE = 4 << 20;
+
+    private static final int RECORD_BYTES = 256;
+
     /// What one turn has done.
     ///
     /// @param taken how many records it has handed on
@@ -53,6 +58,42 @@ final class Merge implements AutoCloseable {
     /// Hands on whatever has been fetched.
     Turn takeOnArrival(int limit, long presentMs, Receiver receiver) {
         return new Turn(takeInTurns(_ -> true, limit, receiver), 0, presentMs + 1);
+    }
+
+    /// For some partitions, an offset up to which it has records at hand. They take turns, if there are too many.
+    Map<Integer, Long> fetchedEnds() {
+        Map<Integer, Long> ends = new TreeMap<>();
+        long[] room = {MOST_BYTES_AT_ONCE};
+        for (int left = all.size(); left > 0 && room[0] > 0; left--) {
+            Inflow inflow = all.get(next);
+            next = (next + 1) % all.size();
+            long end = inflow.fetchedEnd((int) (room[0] / RECORD_BYTES), record -> {
+                room[0] -= (long) RECORD_BYTES
+                        + record.key().length()
+                        + record.value().length();
+                return room[0] > 0;
+            });
+            if (end > inflow.position()) {
+                ends.put(inflow.partition.index(), end);
+            }
+        }
+        return ends;
+    }
+
+    /// Hands on up to `limit` of the fetched records before these offsets, and returns how many.
+    int takeBefore(Map<Integer, Long> ends, int limit, Receiver receiver) {
+        int taken = 0;
+        for (Map.Entry<Integer, Long> end : ends.entrySet()) {
+            taken += end.getKey() < all.size()
+                    ? all.get(end.getKey()).takeBefore(end.getValue(), limit - taken, receiver)
+                    : 0;
+        }
+        return taken;
+    }
+
+    /// The first offset of a partition that has not been handed on.
+    long positionIn(int partition) {
+        return partition < all.size() ? all.get(partition).position() : 0;
     }
 
     /// For records that their bins put in order, so that the order here changes no result. A backlog is scanned first,

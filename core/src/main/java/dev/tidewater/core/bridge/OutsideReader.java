@@ -45,7 +45,6 @@ public final class OutsideReader extends ForwardingReader {
         this.partition = partition;
         this.guide = guide;
         this.position = offset;
-        this.harmlessTo = guide.mindsTombstonesFrom();
     }
 
     @Override
@@ -74,7 +73,7 @@ public final class OutsideReader extends ForwardingReader {
 
     /// Offsets with no record are those of markers and aborted records, or else compaction has been there.
     private boolean passesOffsetsBefore(long reached) {
-        long from = Math.max(position, harmlessTo);
+        long from = Math.max(position, Math.max(harmlessTo, guide.mindsTombstonesFrom()));
         if (reached <= from || records.compactedTo() <= from) {
             return true;
         }

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /// @param waitingMs for each partition that brokers stamp, the time of its last copy, if that is after `timeMs`
 /// @param fenced whether a [FerryFence] stands in all of its home lanes
 /// @param gaps null if nothing is known of any
+/// @param arrivals null if the ferry has yet to look at the [ArrivalLog]
 public record Progress(
         Map<Integer, Long> offsets,
         long timeMs,
@@ -39,7 +40,8 @@ public record Progress(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LateRecords late,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, Long> waitingMs,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean fenced,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Gaps gaps) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Gaps gaps,
+        @JsonInclude(JsonInclude.Include.NON_NULL) ArrivalLog.@Nullable Place arrivals) {
     public static final Progress NONE = new Progress(Map.of(), 0, 0);
 
     public Progress {
@@ -48,16 +50,16 @@ public record Progress(
     }
 
     public Progress(Map<Integer, Long> offsets, long timeMs, long heardMs) {
-        this(offsets, timeMs, heardMs, null, 0, null, null, null, false, null);
+        this(offsets, timeMs, heardMs, null, 0, null, null, null, false, null, null);
     }
 
     public static Progress skipped(Skip skip, long presentMs) {
-        return new Progress(Map.of(), 0, 0, skip, presentMs, null, null, null, false, null);
+        return new Progress(Map.of(), 0, 0, skip, presentMs, null, null, null, false, null, null);
     }
 
     /// The operator's consent.
     public static Progress accepting(List<Gap> accepted) {
-        return new Progress(Map.of(), 0, 0, null, 0, null, null, null, false, new Gaps(List.of(), accepted, 0));
+        return new Progress(Map.of(), 0, 0, null, 0, null, null, null, false, new Gaps(List.of(), accepted, 0), null);
     }
 
     public Gaps knownGaps() {
@@ -100,7 +102,8 @@ public record Progress(
                 late,
                 waitingMs,
                 fenced,
-                knownGaps().noFurtherThan(partition, offset));
+                knownGaps().noFurtherThan(partition, offset),
+                arrivals);
     }
 
     /// Goes back to earlier progress. The rollback that asks for this shuts out old ferries too.
@@ -113,7 +116,7 @@ public record Progress(
                         knownGaps().readTo(),
                         knownGaps().salvage())
                 .plus(new Gaps(List.of(), List.of(), 0, offsets, null));
-        return then.plus(new Progress(Map.of(), 0, 0, null, 0, null, null, null, fenced, read));
+        return then.plus(new Progress(Map.of(), 0, 0, null, 0, null, null, null, fenced, read, null));
     }
 
     /// The same once a rollback has made its later copies stale. It fills in [Salvage#from].
@@ -121,7 +124,8 @@ public record Progress(
         Salvage next = new Salvage(stale.rollback(), offsets, stale.copies(), stale.ends(), stale.doubts());
         Salvage last = knownGaps().salvage();
         Gaps known = knownGaps().with(last == null ? next : next.after(last, !last.isPassedBy(offsets)));
-        return new Progress(offsets, timeMs, heardMs, skip, skippedMs, earlier, late, waitingMs, fenced, known);
+        return new Progress(
+                offsets, timeMs, heardMs, skip, skippedMs, earlier, late, waitingMs, fenced, known, arrivals);
     }
 
     public Progress plus(Progress other) {
@@ -141,7 +145,8 @@ public record Progress(
                 other.lateRecords().count() > lateRecords().count() ? other.late : late,
                 latestMs,
                 fenced || other.fenced,
-                knownGaps().plus(other.knownGaps()));
+                knownGaps().plus(other.knownGaps()),
+                ArrivalLog.Place.later(arrivals, other.arrivals));
     }
 
     /// For each partition, the offset before which every record has its copy. Each ferry reads all partitions for its

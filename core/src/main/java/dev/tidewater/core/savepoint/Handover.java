@@ -17,6 +17,7 @@ import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.Annex;
 import dev.tidewater.core.model.Beginning;
 import dev.tidewater.core.model.Channel;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
@@ -225,7 +226,11 @@ public record Handover(
     private List<MovedInput> movedInputs(Layout layout) {
         return continuedBy(layout).stream()
                 .filter(input -> !succession.shared().contains(input.name()))
-                .map(input -> new MovedInput(succession, input, bridgingOf(input)))
+                .map(input -> new MovedInput(
+                        succession,
+                        input,
+                        bridgingOf(input),
+                        former != null && former.spec().format() >= Formats.SIXTH))
                 .toList();
     }
 

@@ -9,14 +9,16 @@ import dev.tidewater.core.log.Partition;
 import java.time.Instant;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// An input that the restored job reads from another topic than the savepoint's job did. Offsets cannot tell which
 /// records have counted there, so the operator has to be told what to send.
 ///
 /// @param bridging what the savepoint's job had declared, or null for a source
+/// @param logsArrivals whether that job is known to have had the sixth format
 record MovedInput(
-        Succession succession, SavedStage stage, @Nullable Bridging bridging) {
+        Succession succession, SavedStage stage, @Nullable Bridging bridging, boolean logsArrivals) {
     String topic() {
         return stage.name();
     }
@@ -52,12 +54,33 @@ record MovedInput(
                 .forEach(lane -> lane.forEach((partition, last) -> beyond.merge(partition, last + 1, Math::max)));
         String rest = intro
                 + "What that one has from the offsets %s on counts only if it is sent here.".formatted(textOf(beyond));
-        return isRagged()
-                ? rest
-                        + (" The bridge was still copying, so records from %s on may be missing too. To move each record once,"
-                                        + " stop the producers, and take a final savepoint on the former Kafka. If the job has stopped there, first restore it there.")
-                                .formatted(textOf(from))
-                : rest;
+        return !isRagged() || isDividedByArrivals() ? rest : rest + byLane(from);
+    }
+
+    /// Whether all lanes have the records before the same offsets, as the ferries' common log of arrivals sees to.
+    private boolean isDividedByArrivals() {
+        return logsArrivals && !succession.saved().wasOffline() && !succession.inheritsCopies(stage);
+    }
+
+    /// Names the records from some offsets on that are lacking too. Each lane has got to offsets of its own.
+    private String byLane(Map<Integer, Long> from) {
+        return succession.copiedBy(stage).stream()
+                .map(copied -> IntStream.range(0, copied.lanes().size())
+                        .mapToObj(lane -> {
+                            Map<Integer, Long> next = new TreeMap<>(from);
+                            copied.lanes()
+                                    .get(lane)
+                                    .forEach((partition, last) -> next.merge(partition, last + 1, Math::max));
+                            return "lane %d of %d from %s"
+                                    .formatted(lane, copied.lanes().size(), textOf(next));
+                        })
+                        .collect(joining("; ")))
+                .collect(joining(
+                        ". It also has to lie in the ranges of a second list: ",
+                        " The bridge was still copying, so some lanes lack earlier records too. A record's lane is the"
+                                + " partition that Kafka's Java producer would give its key among so many. Send it if it"
+                                + " lies in its lane's range: ",
+                        "."));
     }
 
     private String textOf(Map<Integer, Long> offsets) {

@@ -108,6 +108,11 @@ public record Succession(
                 .toList();
     }
 
+    /// Whether [#copiedBy] has any that an even earlier savepoint covered.
+    boolean inheritsCopies(SavedStage stage) {
+        return copiedBy(stage).stream().anyMatch(earlierIn(stage).copied()::contains);
+    }
+
     /// The former job's bridge may not have got past what its own savepoint had covered.
     List<Restoration.Copied> copiedBy(SavedStage stage) {
         Map<Integer, Long> from = stage.bridgedFrom();

@@ -79,8 +79,8 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
         }
     }
 
-    private static TableDraft draftOn(Rows rows) {
-        return new TableDraft(rows, TableRecords.MOST_DRAFT_BYTES);
+    private TableDraft draftOn(Rows rows) {
+        return new TableDraft(rows, TableRecords.MOST_DRAFT_BYTES, table.hasJsonKeys());
     }
 
     String topic() {
@@ -156,7 +156,7 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
 
     private boolean load() {
         if (load == null) {
-            load = new TableLoad(log, topic(), TopicScan.openEnds(counted.count()), presentMs);
+            load = new TableLoad(log, table, TopicScan.openEnds(counted.count()), presentMs);
             load.tellRefusals(this::onRefusal);
             levelMs = presentMs;
         }

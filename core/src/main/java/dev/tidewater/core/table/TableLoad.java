@@ -1,5 +1,7 @@
 package dev.tidewater.core.table;
 
+import dev.tidewater.api.table.DeclaredTable;
+import dev.tidewater.api.table.JsonKeys;
 import dev.tidewater.api.table.Row;
 import dev.tidewater.api.table.Rows;
 import dev.tidewater.api.table.TableDraft;
@@ -29,7 +31,8 @@ public final class TableLoad implements AutoCloseable {
     private final Log log;
     private final String topic;
     private final int partitions;
-    private final TableDraft draft = new TableDraft(Rows.NONE, TableRecords.MOST_DRAFT_BYTES);
+    private final TableDraft draft;
+    private final boolean hasJsonKeys;
     private Consumer<TableRecords.Refusal> onRefusal = _ -> {};
     private TopicScan scan;
     private long fromHash;
@@ -37,9 +40,11 @@ public final class TableLoad implements AutoCloseable {
     private Outcome outcome = Outcome.PENDING;
 
     /// @param ends for each partition, an offset at which it stops if the partition is longer
-    public TableLoad(Log log, String topic, List<Long> ends, long presentMs) {
+    public TableLoad(Log log, DeclaredTable<?, ?> table, List<Long> ends, long presentMs) {
         this.log = log;
-        this.topic = topic;
+        this.topic = table.topic();
+        this.hasJsonKeys = table.hasJsonKeys();
+        this.draft = new TableDraft(Rows.NONE, TableRecords.MOST_DRAFT_BYTES, hasJsonKeys);
         this.partitions = ends.size();
         this.scan = new TopicScan(log, topic, ends, presentMs);
     }
@@ -70,7 +75,7 @@ public final class TableLoad implements AutoCloseable {
     }
 
     private void put(Partition partition, LogRecord record) {
-        for (long hash = Integer.toUnsignedLong(record.keyHash()); fromHash <= hash && hash < toHash; narrow()) {
+        for (long hash = hashOf(record.key().toArray()); fromHash <= hash && hash < toHash; narrow()) {
             TableRecords.Refusal refusal = TableRecords.put(draft, record, partition, partitions);
             if (refusal == null) {
                 return;
@@ -82,10 +87,15 @@ public final class TableLoad implements AutoCloseable {
         }
     }
 
+    private long hashOf(byte[] key) {
+        byte[] plain = hasJsonKeys ? JsonKeys.plain(key) : key;
+        return Integer.toUnsignedLong(KeyHash.of(plain, 0, plain.length));
+    }
+
     private void narrow() {
         toHash = (fromHash + toHash) / 2;
         for (Row row : draft.changes()) {
-            if (Integer.toUnsignedLong(KeyHash.of(row.key(), 0, row.key().length)) >= toHash) {
+            if (hashOf(row.key()) >= toHash) {
                 var _ = draft.put(row.key(), null);
             }
         }

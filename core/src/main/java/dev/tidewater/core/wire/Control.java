@@ -10,6 +10,7 @@ import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
+import java.util.Arrays;
 
 /// A record of Tidewater's own in a lane. It has no key and a header named [#HEADER]. Its value is null for a
 /// tick, and otherwise a byte for its kind and version, its fields, and a signature.
@@ -95,11 +96,10 @@ public sealed interface Control {
     }
 
     /// Appends it with a [RollbackHeader].
-    default void appendTo(Appender appender, Signer signer, LaneId lane, int rollback) {
-        appender.append(
-                new Slice(),
-                signedFor(signer, lane),
-                RollbackHeader.with(rollback, new Header(HEADER, Slice.of(new byte[0]))));
+    default void appendTo(Appender appender, Signer signer, LaneId lane, int rollback, Header... others) {
+        Header[] headers = Arrays.copyOf(others, others.length + 1);
+        headers[others.length] = new Header(HEADER, Slice.of(new byte[0]));
+        appender.append(new Slice(), signedFor(signer, lane), RollbackHeader.with(rollback, headers));
     }
 
     /// Its record's value.

@@ -2,6 +2,7 @@ package dev.tidewater.node.job;
 
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.api.table.DeclaredTable;
 import dev.tidewater.api.table.TableDraft;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.table.TableLoad;
@@ -38,12 +39,13 @@ final class TableTopics {
             }
             new TopicSetup(topics).create(missing, JobCreation.durability(config));
         }
-        graph.tableTopics().forEach(topic -> demandFit(topic, topics));
+        graph.tables().forEach(table -> demandFit(table, topics));
     }
 
-    private static void demandFit(String topic, Topics topics) {
+    private static void demandFit(DeclaredTable<?, ?> table, Topics topics) {
+        String topic = table.topic();
         try (BlockingLog log = new BlockingLog(topics)) {
-            if (log.tryAsTable(topic, StartSearch.stableEnds(topics, topic)) == TableLoad.Outcome.TOO_LARGE) {
+            if (log.tryAsTable(table, StartSearch.stableEnds(topics, topic)) == TableLoad.Outcome.TOO_LARGE) {
                 throw new UserError("The topic %s is too large for a shared table: %s. Read it with flow.keyedTable."
                         .formatted(topic, TableDraft.FULL));
             }

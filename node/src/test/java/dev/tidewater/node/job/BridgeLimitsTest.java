@@ -64,7 +64,7 @@ class BridgeLimitsTest {
                 recordInAllLanes(
                         cluster,
                         new LedgerRecord.Bridged(
-                                new Progress(Map.of(0, 0L), 0, 0, null, 0, null, null, null, true, null), 0));
+                                new Progress(Map.of(0, 0L), 0, 0, null, 0, null, null, null, true, null, null), 0));
                 log.append(IN, new byte[1]);
                 assertThat(limits.lookUp().mostBytes(IN, 1)).isEmpty();
                 assertThat(limits.raise()).isTrue();

@@ -10,11 +10,8 @@ import dev.tidewater.core.log.Log;
 import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.Origin;
-import java.nio.ByteBuffer;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
 
 /// Judges the times of a bridge's copies by their originals, by the job's declarations and by the brokers' clock.
@@ -28,9 +25,6 @@ final class BridgedTimes {
     private boolean hasDeclaredVersion;
     private boolean hasUndeclaredVersion;
     private long latestMs;
-
-    /// In a keyed table, the time of each key's last copy.
-    private final Map<ByteBuffer, Long> changedMs = new HashMap<>();
 
     BridgedTimes(Stage home) {
         this.home = home;
@@ -90,18 +84,6 @@ final class BridgedTimes {
             return hasOwnTime;
         }
         return (hasOwnTime || copy.timeMs() != original.timeMs()) && order.allows(copy, original);
-    }
-
-    /// Takes in a record's first copy. Returns whether it is a table's change that rightly waits for an earlier one:
-    /// that of its key, or where the bridge had forgotten the keys, that of its partition.
-    boolean waitsForEarlierChange(byte[] key, long timeMs, Notes.Stray original) {
-        if (!isTable) {
-            return false;
-        }
-        Long earlierMs = changedMs.put(ByteBuffer.wrap(key), timeMs);
-        long backMs = timeMs - Collections.max(delaysMs) - original.timeMs();
-        boolean mayWait = backMs > 0 || -backMs > OwnTimestamps.MOST_AHEAD.toMillis() / 2;
-        return (mayWait && earlierMs != null && earlierMs == timeMs) || (backMs > 0 && backMs <= original.backMs());
     }
 
     /// Whether a copy that is to count at its own time has the one that its original's timestamp gives.

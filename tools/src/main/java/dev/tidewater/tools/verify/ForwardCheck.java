@@ -2,6 +2,7 @@ package dev.tidewater.tools.verify;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.api.graph.ChangePlace;
 import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.core.bridge.FerryFence;
 import dev.tidewater.core.bridge.TableStamps;
@@ -100,7 +101,6 @@ final class ForwardCheck {
                 boolean isMisdated = isBridged
                         ? signed.hasOwnTime()
                                 && copy.key() != null
-                                && !times.waitsForEarlierChange(copy.key(), dated.timeMs(), due)
                                 && !times.isDatedRightly(dated, due, lastMs, order, stamps)
                         : due.timeMs() != 0 && givenMs != due.timeMs();
                 if (isMisdated && misdated == null) {
@@ -177,7 +177,9 @@ final class ForwardCheck {
     private static boolean isTrueCopy(ConsumerRecord<byte[], byte[]> copy, Notes.Stray original) {
         Envelope envelope = new StockRecord(copy).copiedEnvelope();
         return digest(copy) == original.digest()
-                && (envelope.equals(Envelope.NONE) || envelope.hashCode() == original.envelopeHash());
+                && (envelope.equals(Envelope.NONE)
+                        || ChangePlace.in(envelope) != null
+                        || envelope.hashCode() == original.envelopeHash());
     }
 
     static long digest(ConsumerRecord<byte[], byte[]> record) {

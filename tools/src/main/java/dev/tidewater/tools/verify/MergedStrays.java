@@ -26,7 +26,6 @@ final class MergedStrays implements Strays {
     private final Patience patience;
     private final Queue<Notes.Stray> next = new ArrayDeque<>();
     private long highestMs;
-    private long highestOfAnyMs;
 
     MergedStrays(Scope scope, Partition partition, LaneId home) {
         this.scope = scope;
@@ -75,7 +74,6 @@ final class MergedStrays implements Strays {
         JobSpec spec = scope.layout().spec();
         highestMs =
                 record.timestampType() == TimestampType.LOG_APPEND_TIME ? Math.max(highestMs, record.timestamp()) : 0;
-        highestOfAnyMs = Math.max(highestOfAnyMs, record.timestamp());
         if (record.offset() < end()
                 && record.offset() > scope.lastCopied(home, partition)
                 && isCopied(scope.layout(), partition, record)
@@ -91,8 +89,7 @@ final class MergedStrays implements Strays {
                     digest,
                     new StockRecord(record).envelope().hashCode(),
                     record.timestamp(),
-                    highestMs,
-                    highestOfAnyMs - record.timestamp()));
+                    highestMs));
         }
     }
 

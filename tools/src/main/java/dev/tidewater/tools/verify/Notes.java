@@ -25,10 +25,9 @@ final class Notes {
     ///
     /// @param timeMs its own time, or 0 if it is a bridge's
     /// @param highestMs a bridged partition's highest stamp so far, or 0 if producers stamp it
-    /// @param backMs how far its stamp is behind the highest before it, whoever gave those
-    record Stray(long offset, long digest, int envelopeHash, long timeMs, long highestMs, long backMs) {
+    record Stray(long offset, long digest, int envelopeHash, long timeMs, long highestMs) {
         Stray(long offset, long digest, int envelopeHash, long timeMs) {
-            this(offset, digest, envelopeHash, timeMs, 0, 0);
+            this(offset, digest, envelopeHash, timeMs, 0);
         }
 
         Stray(long offset, long digest) {

@@ -3,6 +3,7 @@ package dev.tidewater.tools.verify;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.table.DeclaredTable;
+import dev.tidewater.api.table.JsonKeys;
 import dev.tidewater.api.table.Row;
 import dev.tidewater.api.table.Rows;
 import dev.tidewater.core.log.Partition;
@@ -169,12 +170,16 @@ final class TableRowsCheck implements AutoCloseable {
                     judgeTime(record.timestamp(), fromMs);
                 }
                 ByteBuffer value = record.value() == null ? null : ByteBuffer.wrap(record.value());
-                changes.computeIfAbsent(ByteBuffer.wrap(record.key()), _ -> new HashMap<>())
+                changes.computeIfAbsent(keyOf(record.key()), _ -> new HashMap<>())
                         .put(part, new Change(record.timestamp(), value));
             }
         }
         isWhole &= shown == to - part.position;
         part.position = to;
+    }
+
+    private ByteBuffer keyOf(byte[] key) {
+        return ByteBuffer.wrap(table.hasJsonKeys() ? JsonKeys.plain(key) : key);
     }
 
     private void judgeTime(long stampMs, long fromMs) {
@@ -185,7 +190,7 @@ final class TableRowsCheck implements AutoCloseable {
     private void compare(Rows recorded, Map<ByteBuffer, Map<Part, Change>> changes, long fromMs) {
         Map<ByteBuffer, ByteBuffer> found = new HashMap<>();
         for (Row row : recorded.all()) {
-            found.put(ByteBuffer.wrap(row.key()), ByteBuffer.wrap(requireNonNull(row.value())));
+            found.put(keyOf(row.key()), ByteBuffer.wrap(requireNonNull(row.value())));
         }
         long wrong = Stream.of(rows.keySet(), found.keySet(), changes.keySet())
                 .flatMap(Set::stream)

@@ -120,6 +120,10 @@ final class Bridge implements AutoCloseable {
         }
         ferry.onOwnClock(context.clock().wallMs());
         ferry.onRecorded(ledger.bridged());
+        Graph newest = upgrades.isEmpty() ? null : context.versions().find(upgrades.getLast());
+        if (newest != null) {
+            ferry.onVersion(newest);
+        }
         int taken = 0;
         Bridging declared = settlesEnvelopes(ferry) ? declared(ferry) : null;
         if (!Objects.equals(declared, lastDeclared)) {

@@ -1,0 +1,45 @@
+package dev.tidewater.api.graph;
+
+import dev.tidewater.api.Headers;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/// Where a keyed table's change lies in its topic. Changes count at their producers' timestamps, so one may overtake
+/// an earlier one of its key, and a join tells that by their places.
+///
+/// @param eraMs the time of the savepoint that the job began with, or 0. Offsets of two eras cannot be compared.
+/// @param overtakesToMs no earlier change of the partition counts after this time
+public record ChangePlace(int partition, long eraMs, long offset, long overtakesToMs) {
+    public static final int BYTES = Integer.BYTES + 3 * Long.BYTES;
+
+    private static final String HEADER = "tidewater.place";
+
+    /// Whether it lies before another place in the same partition.
+    public boolean isBefore(ChangePlace other) {
+        return eraMs == other.eraMs ? offset < other.offset : eraMs < other.eraMs;
+    }
+
+    /// What the change's copy has instead of its original's envelope, which no job can read.
+    public Envelope toEnvelope(long timestampMs) {
+        return new Envelope(timestampMs, Headers.NONE.with(HEADER, toBytes()));
+    }
+
+    /// Null for a change that cannot be overtaken, such as a row that is loaded first.
+    public static @Nullable ChangePlace in(Envelope envelope) {
+        byte[] bytes = envelope.headers() == null ? null : envelope.headers().bytes(HEADER);
+        return bytes == null || bytes.length != BYTES ? null : read(ByteBuffer.wrap(bytes));
+    }
+
+    public byte[] toBytes() {
+        return ByteBuffer.allocate(BYTES)
+                .putInt(partition)
+                .putLong(eraMs)
+                .putLong(offset)
+                .putLong(overtakesToMs)
+                .array();
+    }
+
+    public static ChangePlace read(ByteBuffer in) {
+        return new ChangePlace(in.getInt(), in.getLong(), in.getLong(), in.getLong());
+    }
+}
