@@ -138,6 +138,7 @@ public final class CuriousJob implements Job {
                     Stream.of("d", "c", "b", "a").collect(toUnmodifiableMap(key -> key, String::length)),
                     Stream.of(List.of("c", "b", "a")).map(Set::copyOf).toList(),
                     pair.apply("b", "a"));
+            case "avro-default" -> defaultsOfFourThreads();
             case "stored" -> stored();
             case "refusals" -> words(
                     refusal(() -> Set.of("a", "a")),
@@ -168,5 +169,22 @@ public final class CuriousJob implements Job {
     private static String stored() {
         var codec = Codecs.json(Held.class).forUse(dev.tidewater.api.Use.STORED);
         return "" + Codecs.decode(codec, Codecs.encode(codec, new Held(Set.of("b", "a"), Map.of("z", 1))));
+    }
+
+    private static Object defaultsOfFourThreads() {
+        var schema = org.apache.avro.SchemaBuilder.record("Fee").fields().name("cents").type().bytesType()
+                .bytesDefault(new byte[] {4, 2}).endRecord();
+        Set<Object> lengths = java.util.concurrent.ConcurrentHashMap.newKeySet();
+        try (var threads = java.util.concurrent.Executors.newFixedThreadPool(4)) {
+            for (int thread = 0; thread < 4; thread++) {
+                threads.execute(() -> {
+                    for (int i = 0; i < 200_000; i++) {
+                        var fee = new org.apache.avro.generic.GenericRecordBuilder(schema).build();
+                        lengths.add(((java.nio.ByteBuffer) fee.get(0)).remaining());
+                    }
+                });
+            }
+        }
+        return lengths;
     }
 }

@@ -21,6 +21,9 @@ public record Form(
     /// The kind of a form that stands for the one with the same id, elsewhere in the whole.
     public static final String REPEAT = "repeat";
 
+    /// The kind of a Protobuf message, whose parts are named by [#fieldOf].
+    public static final String MESSAGE = "message";
+
     /// The name of the part that is a [MapState]'s key.
     public static final String ENTRY_KEY = "entry key";
 
@@ -61,6 +64,10 @@ public record Form(
     /// A codec's [Codec#storedForm], which also says whether the codec is the job's own.
     public static Form of(Codec<?> codec) {
         return codec.storedForm().readBy(codec);
+    }
+
+    public static String fieldOf(int number) {
+        return "field " + number;
     }
 
     /// A form with no parts.

@@ -24,7 +24,7 @@ final class ProtobufForms {
     static Form of(Descriptor message, List<FieldDescriptor> fields) {
         return Form.around(
                 "protobuf " + message.getFullName(),
-                new Form("message", new ProtobufForms().partsOf(fields), null, List.of()));
+                new Form(Form.MESSAGE, new ProtobufForms().partsOf(fields), null, List.of()));
     }
 
     private Map<String, Form.Part> partsOf(List<FieldDescriptor> fields) {
@@ -33,7 +33,7 @@ final class ProtobufForms {
             Form.Addition addition = field.isRequired()
                     ? Form.Addition.NOWHERE
                     : field.getRealContainingOneof() == null ? Form.Addition.ANYWHERE : Form.Addition.WITHIN_A_STAGE;
-            parts.put("field " + field.getNumber(), new Form.Part(field.getName(), formOf(field), addition));
+            parts.put(Form.fieldOf(field.getNumber()), new Form.Part(field.getName(), formOf(field), addition));
         }
         return parts;
     }
@@ -72,7 +72,7 @@ final class ProtobufForms {
 
     private Form formOf(Descriptor message) {
         String id = "protobuf." + message.getFullName();
-        return seen.add(message) ? Form.named(id, "message", partsOf(message.getFields())) : Form.repeat(id);
+        return seen.add(message) ? Form.named(id, Form.MESSAGE, partsOf(message.getFields())) : Form.repeat(id);
     }
 
     /// A field that is absent reads as the first constant.

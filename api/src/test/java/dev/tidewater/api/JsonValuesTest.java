@@ -6,11 +6,13 @@ import static dev.tidewater.api.Jsons.written;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.tidewater.testing.KnownBug;
 import java.sql.Time;
 import java.sql.Timestamp;
 import java.time.Instant;
@@ -165,5 +167,18 @@ class JsonValuesTest {
     void anEnumMayNameAConstantForUnknownNames() {
         assertThat(read(Gear.class, "'CRAWL'")).isEqualTo(Gear.OTHER);
         assertThatIllegalArgumentException().isThrownBy(() -> read(Gear.class, "0"));
+    }
+
+    record Birthday(Date day) {}
+
+    @Test
+    @KnownBug(id = "crate-6", failsWith = "the key of another job's sink")
+    void aKeyWithAnEarlyDateIsReadFromATopic() {
+        String key =
+                Jsons.written(Use.KEY, Birthday.class, new Birthday(Date.from(Instant.parse("1990-05-01T00:00:00Z"))));
+
+        assertThat(catchThrowable(() -> Jsons.read(Birthday.class, key)))
+                .as("the key of another job's sink")
+                .isNull();
     }
 }

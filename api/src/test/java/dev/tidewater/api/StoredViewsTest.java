@@ -4,6 +4,7 @@ import static dev.tidewater.api.Jsons.formerly;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.google.protobuf.Struct;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
@@ -45,5 +46,18 @@ class StoredViewsTest {
     private static Tariff stored(Tariff tariff) {
         Codec<Tariff> codec = Codecs.json(Tariff.class).forUse(Use.STORED);
         return Codecs.decode(codec, Codecs.encode(codec, tariff));
+    }
+
+    record Labels(Map<String, String> all) {}
+
+    @Test
+    @SuppressWarnings("unchecked") // It is empty.
+    void aProtobufMessagesMapIsStored() throws Exception {
+        Codec<Labels> codec = Codecs.json(Labels.class).forUse(Use.STORED);
+        Map<String, ?> none = Struct.parseFrom(new byte[0]).getFieldsMap();
+
+        assertThat(Codecs.decode(codec, Codecs.encode(codec, new Labels((Map<String, String>) none)))
+                        .all())
+                .isEmpty();
     }
 }

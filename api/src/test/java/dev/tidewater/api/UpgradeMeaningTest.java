@@ -169,6 +169,37 @@ class UpgradeMeaningTest {
         }
     }
 
+    @Test
+    void aProtobufKeyGainsOnlyFieldsThatWereWrittenInTheirPlace() throws DescriptorValidationException {
+        Graph second = holding(new MapState<>("s", numbered(2), TEXT));
+        Graph first = holding(new MapState<>("s", numbered(1), TEXT));
+        Graph both = holding(new MapState<>("s", numbered(1, 2), TEXT));
+
+        assertThat(obstacles(second, both)).singleElement().asString().contains("unknown field");
+        assertThat(obstacles(first, holding(new MapState<>("s", numbered(1, 3), TEXT))))
+                .hasSize(1);
+        assertThat(obstacles(first, both)).isEmpty();
+        assertThat(obstacles(
+                        holding(new MapState<>("s", TEXT, numbered(2))),
+                        holding(new MapState<>("s", TEXT, numbered(1, 2)))))
+                .as("the same change in a value")
+                .isEmpty();
+    }
+
+    private static Codec<?> numbered(int... numbers) throws DescriptorValidationException {
+        DescriptorProto.Builder id = DescriptorProto.newBuilder().setName("Id");
+        for (int number : numbers) {
+            id.addFieldBuilder()
+                    .setName("part" + number)
+                    .setNumber(number)
+                    .setType(FieldDescriptorProto.Type.TYPE_STRING);
+        }
+        return codecOf(FileDescriptorProto.newBuilder()
+                .setSyntax("proto3")
+                .addMessageType(id)
+                .build());
+    }
+
     /// In proto2 a 0 is written, and a list is not packed.
     private static Codec<?> floors(String syntax, FieldDescriptorProto.Label label)
             throws DescriptorValidationException {

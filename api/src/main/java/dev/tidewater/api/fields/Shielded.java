@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.regex.Pattern;
 
 /// Looks behind an unmodifiable view. Nothing can be added through one, but what it wraps still decides how a key is
 /// looked up, and whether a lookup changes the order.
@@ -24,6 +25,10 @@ final class Shielded {
             Collections.unmodifiableSequencedMap(new LinkedHashMap<>()).getClass(),
             Collections.checkedSet(new HashSet<>(), Object.class).getClass(),
             Collections.checkedMap(new HashMap<>(), Object.class, Object.class).getClass());
+
+    /// The classes of other libraries that are known to find a key by `equals`, unless they are sorted.
+    private static final Pattern BY_EQUALITY =
+            Pattern.compile("com\\.google\\.(protobuf\\.|common\\.collect\\.\\w*Immutable)");
 
     private Shielded() {}
 
@@ -60,7 +65,8 @@ final class Shielded {
     }
 
     private static boolean hasOwnLookup(Object container) {
-        if (container instanceof RefusesNull) {
+        if (container instanceof RefusesNull
+                || BY_EQUALITY.matcher(container.getClass().getName()).lookingAt()) {
             return false;
         }
         try {

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /// Finds where bytes that were written in one [Form] would read differently in another.
 final class FormComparison {
@@ -17,7 +18,8 @@ final class FormComparison {
         MIXED_STATE,
         SOURCE_KEY,
         /// A stage begins a version only once its last sender has, so its old version may read what the new one sent.
-        EXCHANGE
+        EXCHANGE,
+        EXCHANGE_KEY
     }
 
     private final String what;
@@ -85,17 +87,24 @@ final class FormComparison {
                 compare(at, part.form(), successor.form(), mayGrow && !name.equals(Form.ENTRY_KEY));
             }
         });
+        boolean isOwnKey = !mayGrow && place != Place.SOURCE_KEY && place != Place.EXCHANGE;
         next.parts().forEach((name, part) -> {
             if (!old.parts().containsKey(name)) {
                 String at = pathOf(path, part);
                 checkAddition(at.isEmpty() ? name : at, part.addition(), mayGrow);
+                if (isOwnKey && !(isNumberedThrough(old) && isNumberedThrough(next))) {
+                    obstacles.add(
+                            ("%s has gained %s, which would change the bytes of the keys that had it as an unknown field:"
+                                            + " a key's message can only gain the next numbers, and only if it leaves none out")
+                                    .formatted(what, at));
+                }
             }
         });
     }
 
     private void checkAddition(String at, Form.Addition addition, boolean mayGrow) {
         if (addition == Form.Addition.WITHIN_A_STAGE) {
-            if (place == Place.EXCHANGE) {
+            if (place == Place.EXCHANGE || place == Place.EXCHANGE_KEY) {
                 obstacles.add(
                         ("%s has gained %s, which the old version could not read if one lane hears of the upgrade late:"
                                         + " send it as a constant or case that is there already")
@@ -109,6 +118,14 @@ final class FormComparison {
                             + " or with \"default\" in an Avro schema")
                     .formatted(what, at));
         }
+    }
+
+    /// False for a Protobuf message whose numbers have a gap. Known fields are written by number, and others last.
+    private static boolean isNumberedThrough(Form form) {
+        return !form.kind().equals(Form.MESSAGE)
+                || IntStream.rangeClosed(1, form.parts().size())
+                        .mapToObj(Form::fieldOf)
+                        .allMatch(form.parts()::containsKey);
     }
 
     private static boolean hasLabel(Form form, String label) {

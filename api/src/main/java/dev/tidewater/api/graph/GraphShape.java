@@ -234,7 +234,7 @@ public record GraphShape(int version, String job, List<Stage> stages, List<Strin
     }
 
     private static void compareKeys(Stage old, Stage next, List<String> obstacles) {
-        Place place = old.valueType == null ? Place.SOURCE_KEY : Place.EXCHANGE;
+        Place place = old.valueType == null ? Place.SOURCE_KEY : Place.EXCHANGE_KEY;
         obstacles.addAll(FormComparison.obstacles("the key type of " + old.start, old.keyType, next.keyType, place));
     }
 

@@ -34,6 +34,15 @@ final class Instructions {
         }
     }
 
+    /// Changes only the methods of one name.
+    static byte[] replaceIn(byte[] original, String name, CodeTransform change) {
+        return FILES.transformClass(
+                FILES.parse(original),
+                ClassTransform.transformingMethods(
+                        method -> method.methodName().equalsString(name),
+                        (method, part) -> replace(method, part, change)));
+    }
+
     private static void replace(MethodBuilder method, MethodElement part, CodeTransform change) {
         if (part instanceof CodeModel before) {
             method.withCode(code -> {

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 /// Loads one jar of a job, through its [JobJar] and never by its path.
 ///
 /// The jar's classes and resources come before the engine's, as they do in the job's tests,
-/// except for the API: see [ClassHomes]. Its classes pass through [OrderRewriter], [TraceRewriter] and
-/// [DescriptorRewriter].
+/// except for the API: see [ClassHomes]. Its classes pass through [OrderRewriter], [TraceRewriter],
+/// [AvroRewriter] and [DescriptorRewriter].
 final class JobLoader extends URLClassLoader {
     private static final String SERVICES = "META-INF/services/";
 
@@ -74,7 +74,7 @@ final class JobLoader extends URLClassLoader {
                 throw new ClassNotFoundException(name);
             }
             describePackage(name.substring(0, Math.max(0, name.lastIndexOf('.'))));
-            byte[] bytes = rewrite(in.readAllBytes());
+            byte[] bytes = rewrite(AvroRewriter.rewrite(name, in.readAllBytes()));
             return defineClass(name, bytes, 0, bytes.length, source);
         } catch (IOException e) {
             throw new ClassNotFoundException(name, e);

@@ -65,6 +65,7 @@ class HostingTest {
             plug-in         | 7
             defined-plug-in | 7
             avro            | 88
+            avro-default    | [2]
             protobuf        | 5
             json            | {"n":"12"}
             version         | 7.1
