@@ -91,26 +91,34 @@ class Model:
             check(any(sent["sink"] == name(record) and sent["offsets"]["from"] <= record.offset() < sent["offsets"]["to"] for sent in listed),
                   f"{record.value()} at {record.offset()} of {sink}-{record.partition()} does not stand, but is not listed")
 
-        last, deleted = {}, set(map(id, self.deleted[sink]))
+        def is_overtaken(record):
+            """Whether an earlier output of its key has come behind it."""
+            own = by_key[record.partition(), record.key()]
+            return any(place(other) < place(record) for other in own[list(map(id, own)).index(id(record)):])
+
+        last, deleted, by_key = {}, set(map(id, self.deleted[sink])), collections.defaultdict(list)
         for record in [*self.deleted[sink], *self.rig.broker.read(sink)]:
             earlier = last.get(place(record))
             if earlier is not None:
                 check(header(earlier)[2] < header(record)[2], f"{sink} repeats {place(record)} under no higher generation")
                 has_expired = id(earlier) in deleted and is_named("expired", record)
-                check(has_expired or content(earlier) != content(record), f"{sink} holds {record.value()} twice, as {place(record)}")
+                check(has_expired or is_overtaken(earlier) or content(earlier) != content(record), f"{sink} holds {record.value()} twice, as {place(record)}")
                 if content(earlier) != content(record):
                     abandon(earlier)
             last[place(record)] = record
+            by_key[record.partition(), record.key()].append(record)
         last = {place(record): record for record in self.read_earlier[sink] if is_named("gaps", record)} | last
         if not outcomes:
             counts = [{"topic": sink, "partition": partition, "stage": stage, "bin": bin, "count": count, "reachedMs": 0}
                       for (partition, stage, bin), count in collections.Counter(each[:3] for each in last).items()]
-        texts = []
+        texts, offsets = [], {}
         for each in counts:
             for ordinal in range(each["count"] if each["topic"] == sink else 0):
                 record = last.pop((each["partition"], each["stage"], each["bin"], ordinal), None)
                 check(record is not None, f"{sink} lacks ordinal {ordinal} of {each}")
                 texts.append(record.value().decode())
+                check(is_named("gaps", record) or offsets.get(record.key(), -1) < record.offset(), f"{record.value()} in {sink} stands out of order")
+                offsets[record.key()] = record.offset()
         reached = {(each["stage"], each["bin"]): each["reachedMs"] for each in counts if each["topic"] == sink}
         for record in last.values():
             stage, bin, _, _, time_ms = header(record)

@@ -172,8 +172,11 @@ final class AcceptLossCommand extends ClusterAction {
                     "This output may rest on lost input or wrong times. The replay replaces what differs, and `accept-loss --counts` tells exactly which records stand:");
             parts.add(ranges(outcome.abandoned()));
         }
-        outcome.givenUp()
-                .forEach(lane ->
+        if (!outcome.repeated().isEmpty()) {
+parts.add("Where a key's earlier output is sent again, its records at these offsets follow once more, to keep their order:");
+parts.add(ranges(outcome.repeated()));
+}
+outcome.givenUp().forEach(lane ->
                         parts.add(lane + " was given up. Its bins may miss surviving input, or count it twice."));
         outcome.unreplaced()
                 .forEach(each -> parts.add(

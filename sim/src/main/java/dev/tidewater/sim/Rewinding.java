@@ -177,9 +177,7 @@ public final class Rewinding implements Invariant {
                 .map(accepted -> requireNonNull(accepted.outcome()))
                 .toList();
         if (!keepsState) {
-            List<Outcome.Sent> abandoned =
-                    outcomes.stream().flatMap(each -> each.abandoned().stream()).toList();
-            new SurvivorsCount(workload, world.brokers(), abandoned).demand();
+            new SurvivorsCount(workload, world.brokers(), outcomes).demand();
             return;
         }
         scheduler.runFor(15 * SECOND); // The counts of output lag.

@@ -35,24 +35,23 @@ class AbandonedOutputTest {
     }
 
     @Test
-    void whatReachedTheSinkJustAfterItsLossIsNotSentAgain() {
+    void whatReachedTheSinkJustAfterItsLossFollowsTheEarlierAnswersAgain() {
         loseAllAnswersButTheLast("b", "c", "d");
 
         scene.acceptLosses();
         send("e");
 
-        assertThat(scene.output()).containsExactly("a 1", "lost 2", "d 4", "b 2", "c 3", "e 5");
+        assertThat(scene.output()).containsExactly("a 1", "lost 2", "d 4", "b 2", "c 3", "d 4", "e 5");
     }
 
     /// The abandoned answer has the ordinal of the lost one, so the sink shows no gap.
     @Test
-    void norIsItIfAbandonedOutputHidesTheGap() {
+    void soDoesItIfAbandonedOutputHidesTheGap() {
         loseAllAnswersButTheLast("b", "c");
 
         scene.acceptLosses();
 
-        assertThat(scene.output()).startsWith("a 1", "lost 2", "c 3", "b 2");
-        assertThat(scene.output()).as("the output behind a hidden gap").doesNotHaveDuplicates();
+        assertThat(scene.output()).containsExactly("a 1", "lost 2", "c 3", "b 2", "c 3");
     }
 
     @Test
@@ -61,7 +60,7 @@ class AbandonedOutputTest {
 
         scene.acceptLosses();
 
-        assertThat(verdicts()).containsExactly("a 1 stands", "lost 2 is abandoned", "c 3 stands", "b 2 stands");
+        assertThat(verdicts()).containsExactly("a 1 stands", "lost 2 is abandoned", "c 3 is abandoned", "b 2 stands", "c 3 stands");
     }
 
     @Test

@@ -164,7 +164,7 @@ class AcceptedLossTest {
 
         scene.acceptLosses();
 
-        assertThat(scene.output()).containsExactly("a 1", "d 4", "b 2", "c 3");
+        assertThat(scene.output()).containsExactly("a 1", "d 4", "b 2", "c 3", "d 4");
     }
 
     @Test

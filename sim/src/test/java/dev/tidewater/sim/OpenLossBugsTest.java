@@ -33,7 +33,7 @@ class OpenLossBugsTest {
     }
 
     @Test
-    @KnownBug(id = "record-4", failsWith = "[\"a 1\", \"c 3\", \"b 2\"]")
+    
     void outputThatIsSentAgainKeepsItsKeysOrder() {
         long from = scene.sink.end();
         send("b");

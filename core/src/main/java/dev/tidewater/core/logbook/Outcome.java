@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /// @param pointMs when the restore point was sealed to which the job went back, or null if it kept its state
 /// @param abandoned the output that may rest on lost input. It is listed before the replay, and so includes
 ///     records that turn out to be right.
+/// @param repeated where right records may be sent again, so that they follow the earlier ones of their keys
 /// @param gaps the sinks that may have lost output which is too old to be made again
 /// @param expired the sinks from which output has been deleted that the replay gives, and so sends again
 /// @param givenUp the partitions whose bins may count surviving input other than once
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public record Outcome(
         @Nullable Long pointMs,
         List<Sent> abandoned,
+@JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<Sent> repeated,
         List<Partition> gaps,
         List<Partition> expired,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<Partition> givenUp,

@@ -1,5 +1,8 @@
 package dev.tidewater.sim.invariant;
 
+import dev.tidewater.core.wire.OutputPosition;
+import java.util.function.Function;
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -17,11 +20,14 @@ import java.util.Set;
 
 /// Once a job is at rest after its losses, the manual's rule decides about every record. It leaves as many as the bins
 /// have counted, at most one of them for each input, and abandons only what an acceptance has listed. Only an input
-/// that the operator has given up may have two.
+/// that the operator has given up may have two. Each key's standing records are in the order of their ordinals.
 public final class OneAnswerStands implements Invariant {
     private record Answer(String sink, String input) {}
 
-    private final Brokers brokers;
+    private record Key(Partition sink, int incarnation, int stage, int bin, String bytes) {}
+
+private final Map<Key, Long> lastOrdinals = new LinkedHashMap<>();
+private final Brokers brokers;
     private final List<Outcome> outcomes;
     private final KeptStateCounts kept;
     private final Standing standing;
@@ -52,9 +58,8 @@ public final class OneAnswerStands implements Invariant {
         String text = new String(requireNonNull(record.payload().value()), UTF_8);
         Standing.Verdict verdict = standing.of(sink, record.offset());
         String fault = switch (verdict) {
-            case STANDS ->
-                isFirstAnswer(sink, text) || kept.isGivenUp(sink, record) ? null : "is a second answer that stands";
-            case ABANDONED -> isListed(sink, record.offset()) ? null : "is abandoned, but not listed";
+            case STANDS -> !isInOrder(sink, record) ? "stands behind a later output of its key" : isFirstAnswer(sink, text) || kept.isGivenUp(sink, record) ? null : "is a second answer that stands";
+            case ABANDONED -> isListed(sink, record.offset(), Outcome::abandoned) || isListedRepeat(sink, record) ? null : "is abandoned, but not listed";
             case UNCOUNTED -> "is still not counted";
         };
         if (fault != null) {
@@ -68,9 +73,24 @@ public final class OneAnswerStands implements Invariant {
         return text.startsWith(Counting.QUESTION) || answers.add(new Answer(sink.topic(), text.split(" ", 2)[0]));
     }
 
-    private boolean isListed(Partition sink, long offset) {
+    private boolean isInOrder(Partition sink, Stored record) {
+long ordinal = Standing.positionOf(record).ordinal();
+return lastOrdinals.merge(keyOf(sink, record), ordinal, Math::max) == ordinal;
+}
+
+private static Key keyOf(Partition sink, Stored record) {
+OutputPosition at = Standing.positionOf(record);
+return new Key(sink, at.incarnation(), at.stage(), at.bin(), Arrays.toString(record.payload().key()));
+}
+
+private boolean isListedRepeat(Partition sink, Stored record) {
+return isListed(sink, record.offset(), Outcome::repeated) && brokers.partition(sink).records().stream().anyMatch(later -> later.offset() > record.offset()
+ && Arrays.equals(later.payload().value(), record.payload().value()) && keyOf(sink, later).equals(keyOf(sink, record)));
+}
+
+private boolean isListed(Partition sink, long offset, Function<Outcome, List<Outcome.Sent>> list) {
         return outcomes.stream()
-                .flatMap(outcome -> outcome.abandoned().stream())
+                .flatMap(outcome -> list.apply(outcome).stream())
                 .anyMatch(sent -> sent.sink().equals(sink) && sent.offsets().contains(offset));
     }
 }

@@ -1,5 +1,11 @@
 package dev.tidewater.sim.invariant;
 
+import dev.tidewater.sim.log.Stored;
+import dev.tidewater.sim.log.SimPartition;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.NavigableMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -26,15 +32,27 @@ public final class OutputGoesOn implements Invariant {
         inputs.stream()
                 .flatMap(input -> input.sinks().stream())
                 .distinct()
-                .forEach(sink -> brokers.partitions(sink).stream()
-                        .flatMap(partition -> partition.records().stream())
-                        .forEach(record -> {
-                            String[] words =
-                                    new String(requireNonNull(record.payload().value()), UTF_8).split(" ", 2);
-                            int number = Integer.parseInt(words[0]);
-                            copies.merge(new Output(sink, number), 1, Integer::sum);
-                            counts.merge(inputs.get(number).key(), Long.parseLong(words[1]), Math::max);
-                        }));
+                .flatMap(sink -> brokers.partitions(sink).stream())
+                .forEach(this::count);
+    }
+
+    /// A copy does not count if an earlier answer of its key has come behind the one before it.
+    private void count(SimPartition sink) {
+        Map<String, NavigableMap<Long, Integer>> inOrder = new HashMap<>();
+        Set<String> overtaken = new HashSet<>();
+        for (Stored record : sink.records()) {
+            String text = new String(requireNonNull(record.payload().value()), UTF_8);
+            String[] words = text.split(" ", 2);
+            int number = Integer.parseInt(words[0]);
+            long count = Long.parseLong(words[1]);
+            String key = inputs.get(number).key();
+            copies.merge(new Output(sink.name().topic(), number), overtaken.remove(text) ? 0 : 1, Integer::sum);
+            counts.merge(key, count, Math::max);
+            NavigableMap<Long, Integer> answers = inOrder.computeIfAbsent(key, _ -> new TreeMap<>());
+            answers.tailMap(count, false).forEach((later, input) -> overtaken.add(input + " " + later));
+            answers.tailMap(count, false).clear();
+            answers.put(count, number);
+        }
     }
 
     /// Each of these inputs has its output in each of its sinks, and no more often than `mostCopies`.

@@ -72,7 +72,7 @@ public final class Standing {
                 && (at.incarnation() != 0 || (record.offset() >= count.fromOffset() && at.timeMs() >= count.fromMs()));
     }
 
-    private static OutputPosition positionOf(Stored record) {
+    static OutputPosition positionOf(Stored record) {
         return OutputPosition.read(Slice.of(record.payload().headers().get(OutputPosition.HEADER)));
     }
 

@@ -17,19 +17,22 @@ import java.util.stream.LongStream;
 /// After going back, [Counting]'s results are those of a run over the input that is left. It works them out from the
 /// logs alone, with none of the engine's rules.
 ///
-/// An input's last answer in a sink stands. Every other record there has to be among those listed as abandoned.
+/// An input's last answer in a sink stands. Every other record there has to be among those listed as abandoned,
+/// or be a listed repeat that an earlier answer of its key has made necessary.
 public final class SurvivorsCount implements Invariant {
     private final Counting workload;
     private final List<Input> sent;
     private final Brokers brokers;
     private final List<Outcome.Sent> abandoned;
-    private final Set<Input> survivors;
+    private final List<Outcome.Sent> repeated;
+private final Set<Input> survivors;
 
-    public SurvivorsCount(Counting workload, Brokers brokers, List<Outcome.Sent> abandoned) {
+    public SurvivorsCount(Counting workload, Brokers brokers, List<Outcome> outcomes) {
         this.workload = workload;
         this.sent = workload.inputs();
         this.brokers = brokers;
-        this.abandoned = abandoned;
+        this.abandoned = outcomes.stream().flatMap(each -> each.abandoned().stream()).toList();
+this.repeated = outcomes.stream().flatMap(each -> each.repeated().stream()).toList();
         this.survivors = workload.survivors(brokers);
     }
 
@@ -41,7 +44,8 @@ public final class SurvivorsCount implements Invariant {
         Map<Input, List<Answer>> answers = answersIn(sink);
         List<Input> inputs =
                 sent.stream().filter(input -> input.sinks().contains(sink)).toList();
-        boolean hasLostInput = !survivors.containsAll(inputs);
+        dropNeededRepeats(answers);
+boolean hasLostInput = !survivors.containsAll(inputs);
         Map<String, List<Long>> counts = new TreeMap<>();
         for (Input input : inputs) {
             List<Answer> own = answers.getOrDefault(input, new ArrayList<>());
@@ -74,7 +78,17 @@ public final class SurvivorsCount implements Invariant {
         });
     }
 
-    private Map<Input, List<Answer>> answersIn(String sink) {
+    private void dropNeededRepeats(Map<Input, List<Answer>> answers) {
+Map<String, List<Answer>> byKey = new HashMap<>();
+answers.forEach((input, own) -> byKey.computeIfAbsent(input.key(), _ -> new ArrayList<>()).addAll(own));
+answers.forEach((input, own) -> {
+Answer last = own.getLast();
+own.removeIf(old -> !old.equals(last) && old.count() == last.count() && old.isAmong(repeated)
+ && byKey.getOrDefault(input.key(), List.of()).stream().anyMatch(other -> other.offset() > old.offset() && other.count() < old.count()));
+});
+}
+
+private Map<Input, List<Answer>> answersIn(String sink) {
         Map<Input, List<Answer>> answers = new HashMap<>();
         for (SimPartition partition : brokers.partitions(sink)) {
             for (Stored record : partition.records()) {

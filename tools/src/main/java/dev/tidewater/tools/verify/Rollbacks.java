@@ -1,5 +1,6 @@
 package dev.tidewater.tools.verify;
 
+import java.util.stream.Stream;
 import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.log.Offsets;
@@ -55,7 +56,7 @@ record Rollbacks(Rewinds rewinds, List<Logbook.Accepted> accepted) {
                 && accepted.stream()
                         .map(Logbook.Accepted::outcome)
                         .filter(Objects::nonNull)
-                        .flatMap(outcome -> outcome.abandoned().stream())
+                        .flatMap(outcome -> Stream.concat(outcome.abandoned().stream(), outcome.repeated().stream()))
                         .anyMatch(sent ->
                                 sent.sink().equals(sink) && sent.offsets().contains(offset));
     }

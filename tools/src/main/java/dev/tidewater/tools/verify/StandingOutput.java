@@ -1,5 +1,6 @@
 package dev.tidewater.tools.verify;
 
+import java.util.NavigableMap;
 import dev.tidewater.api.Headers;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.tools.verify.Finding.Kind;
@@ -45,6 +46,9 @@ final class StandingOutput implements BinOutput {
     private long matched;
     private long lastOrdinal = -1;
     private long lastRollbacksSince;
+private long highestOrdinal = -1;
+    /// By offset, the ordinals that came behind a higher one, and that no lower one has followed.
+private final NavigableMap<Long, Long> late = new TreeMap<>();
 
     StandingOutput(Partition sink, Rollbacks rollbacks) {
         this.sink = sink;
@@ -66,7 +70,8 @@ final class StandingOutput implements BinOutput {
         long since = rollbacks.since(generation);
         fault = fault == null ? faultInSending(record, since) : fault;
         if (fault == null) {
-            lastOrdinal = record.ordinal();
+            noteOrder(record);
+lastOrdinal = record.ordinal();
             lastRollbacksSince = since;
             Slot slot = open.computeIfAbsent(record.ordinal(), _ -> new Slot());
             matched -= slot.isRight() ? 1 : 0;
@@ -77,13 +82,27 @@ final class StandingOutput implements BinOutput {
         }
     }
 
-    private @Nullable Fault faultInSending(Emission record, long since) {
+    private void noteOrder(Emission record) {
+highestOrdinal = Math.max(highestOrdinal, record.ordinal());
+if (record.ordinal() < highestOrdinal) {
+while (!late.isEmpty() && late.lastEntry().getValue() >= record.ordinal()) { late.pollLastEntry(); }
+late.put(record.offset(), record.ordinal());
+}
+}
+
+    /// Whether an earlier output has come behind a record, which may then be sent again to keep the order.
+private boolean isOvertaken(Emission found) {
+Map.Entry<Long, Long> lowest = late.higherEntry(found.offset());
+return lowest != null && lowest.getValue() < found.ordinal();
+}
+
+private @Nullable Fault faultInSending(Emission record, long since) {
         Slot slot = open.get(record.ordinal());
         if (slot == null && record.ordinal() < expected) {
             return new Fault(Kind.DOUBLED, record, record + " has the ordinal of a record that stands");
         }
         if (slot != null && slot.found != null) {
-            if (slot.found.sameAs(record) || slot.rollbacksSince == since) {
+            if ((slot.found.sameAs(record) && !isOvertaken(slot.found)) || slot.rollbacksSince == since) {
                 return new Fault(Kind.DOUBLED, record, record + " repeats " + slot.found);
             }
             if (!slot.isListed) {

@@ -85,8 +85,11 @@ class AfterLossTest {
 
     @Test
     void soDoesOutputThatIsSentAgainBehindALaterRecord() throws InterruptedException {
-        assertThat(findings("d1 a0+", 1, 2)).isEmpty();
-    }
+        assertThat(findings("d1 a0+", 1, 2)).isEmpty(); }
+
+@Test
+void soDoesARepeatThatRestoresTheOrder() throws InterruptedException {
+assertThat(findings("d1 a0+ d1+", 1, 2)).isEmpty(); }
 
     @ParameterizedTest
     @CsvSource(textBlock = """
@@ -168,7 +171,7 @@ class AfterLossTest {
                 0,
                 List.of(loss),
                 null,
-                new Outcome(pointMs, listed, List.of(), List.of(), List.of(), List.of(), null, null));
+                new Outcome(pointMs, listed, List.of(), List.of(), List.of(), List.of(), List.of(), null, null));
     }
 
     private void copy(char name, long offset, int rollback) {

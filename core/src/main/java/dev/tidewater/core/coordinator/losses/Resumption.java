@@ -56,7 +56,8 @@ final class Resumption {
     private final boolean rejectsAnew;
     private final long presentMs;
     private final List<Outcome.Sent> abandoned = new ArrayList<>();
-    private final Set<Partition> gaps = new LinkedHashSet<>();
+    private final List<Outcome.Sent> repeated = new ArrayList<>();
+private final Set<Partition> gaps = new LinkedHashSet<>();
     private final Set<Partition> expired = new LinkedHashSet<>();
     private final List<Start> starts;
     private final Outcome outcome;
@@ -103,7 +104,7 @@ final class Resumption {
         // Each step asks about every partition, which is wasted while the one before rests on hope.
         this.starts =
                 remains.isCertain() ? lookout.lanes().stream().map(this::start).toList() : List.of();
-        this.outcome = outcomeOf(remains.isCertain() ? abandoned : List.of());
+        this.outcome = outcomeOf(remains.isCertain());
     }
 
     /// The job's start erases nothing here, since no bin that holds lost input goes back.
@@ -260,7 +261,10 @@ final class Resumption {
                 && (rejectsAnew || mayChange(stage) || !basis.givenUp().isEmpty())) {
             abandoned.add(new Outcome.Sent(sink, new Offsets(listedFrom, end)));
         }
-        return comparedFrom;
+        if (comparedFrom < end && (damage.hasGoneBack(sink) || stillDoubtedFrom < end)) {
+repeated.add(new Outcome.Sent(sink, new Offsets(comparedFrom, end)));
+}
+return comparedFrom;
     }
 
     private boolean mayChange(Stage stage) {
@@ -307,22 +311,23 @@ final class Resumption {
     }
 
     /// Several stages can write to one partition of a sink.
-    private Outcome outcomeOf(List<Outcome.Sent> doubted) {
+    private List<Outcome.Sent> recordsAmong(List<Outcome.Sent> doubted) {
         Map<Partition, Outcome.Sent> widest = new LinkedHashMap<>();
         doubted.forEach(sent -> widest.merge(
                 sent.sink(),
                 sent,
                 (one, other) -> one.offsets().from() <= other.offsets().from() ? one : other));
-        List<Outcome.Sent> records = widest.values().stream()
+        return widest.values().stream()
                 .map(sent -> new Outcome.Sent(sent.sink(), remains.withoutMarkers(sent)))
-                .filter(sent -> sent.offsets().count() > 0)
-                .toList();
+                .filter(sent -> sent.offsets().count() > 0).toList();
+}
+
+private Outcome outcomeOf(boolean isCertain) {
         RestorePoint point = point();
         Logbook.Undone undone = logbook.undone();
         return new Outcome(
                 point == null ? null : point.takenMs(),
-                records,
-                List.copyOf(gaps),
+                isCertain ? recordsAmong(abandoned) : List.of(), isCertain ? recordsAmong(repeated) : List.of(), List.copyOf(gaps),
                 List.copyOf(expired),
                 basis.givenUp(),
                 basis.unreplaced(),

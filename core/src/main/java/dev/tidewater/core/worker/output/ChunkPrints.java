@@ -55,6 +55,13 @@ final class ChunkPrints {
         return OptionalLong.empty();
     }
 
+    /// Whether a lower ordinal of the bin follows that record.
+    boolean hasLowerBehind(int bin, long ordinal) {
+        return byBin.getOrDefault(bin, List.of()).reversed().stream()
+                .takeWhile(series -> Arrays.binarySearch(series.ordinals, 0, series.count, ordinal) < 0)
+                .anyMatch(series -> series.ordinals[0] < ordinal);
+    }
+
     void forEachSeries(SeriesVisitor visitor) {
         byBin.forEach(
                 (bin, all) -> all.forEach(series -> visitor.visit(bin, series.ordinals[0], series.lastOrdinal())));

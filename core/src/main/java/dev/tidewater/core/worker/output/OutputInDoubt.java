@@ -1,5 +1,8 @@
 package dev.tidewater.core.worker.output;
 
+import dev.tidewater.core.wire.OutputPosition;
+import dev.tidewater.core.log.LogRecord;
+import java.util.function.IntUnaryOperator;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.bin.Output;
 import dev.tidewater.core.ledger.OutputStart;
@@ -19,8 +22,8 @@ import org.slf4j.LoggerFactory;
 /// Keeps a replay from sending again what one sink got before a rollback. No cut counts those records, since some may
 /// come from input that is gone, or follow a gap.
 ///
-/// Of a bin's records with one ordinal, only the last can stand. So an output is sent unless that record equals it. The
-/// ledger says where the records are, and the answer depends on nothing else, so every later owner finds the same.
+/// Of a bin's records with one ordinal, only the last can stand. So an output is sent unless that record equals it, and
+/// lies behind all earlier output of its key. The sink shows both, so an owner needs nothing from the one before it.
 /// Output waits here, in order, while the sink is being read.
 final class OutputInDoubt implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(OutputInDoubt.class);
@@ -40,21 +43,29 @@ final class OutputInDoubt implements AutoCloseable {
     private final int firstBinNumber;
     private final long throughMs;
     private final SinkPrints prints;
+    private final ResentKeys resent;
     private final Sender sender;
     private final Deque<Waiting> waiting = new ArrayDeque<>();
     /// The bins that the log has named.
     private final BitSet logged = new BitSet();
 
-    OutputInDoubt(Log log, Stage stage, int lane, int channel, OutputStart own, Rollback rollback, Sender sender) {
+    /// @param begun gives the generation of a bin's tenure that has begun, or 0
+    OutputInDoubt(Log log, Stage stage, int lane, int channel, OutputStart own, Rollback rollback, IntUnaryOperator begun, Sender sender) {
         this.sink = stage.sinks(lane).get(channel);
         this.firstBinNumber = stage.binNumber(lane, 0);
         this.throughMs = rollback.doubtedThroughMs();
         this.prints =
                 new SinkPrints(log, sink, stage.index(), own, rollback.doubted().get(channel));
-        this.sender = sender;
+        this.resent = new ResentKeys(log, sink, rollback.doubted().get(channel).to(), this::binOf, stage.binsPerLane(), begun);
+this.sender = sender;
     }
 
-    void offer(int bin, int generation, Output output) {
+    private int binOf(LogRecord record) {
+OutputPosition at = prints.positionOf(record);
+return at == null ? -1 : at.bin() - firstBinNumber;
+}
+
+void offer(int bin, int generation, Output output) {
         if (isWaiting() || !settle(bin, generation, output)) {
             waiting.add(new Unsent(bin, generation, copyOf(output)));
         }
@@ -73,10 +84,15 @@ final class OutputInDoubt implements AutoCloseable {
                     output.ordinal,
                     generation);
         }
-        if (match == SinkPrints.Match.OTHER || match == SinkPrints.Match.NONE) {
-            sender.send(bin, generation, output);
-        }
-        return match != SinkPrints.Match.UNREAD;
+        boolean isThere = match == SinkPrints.Match.EQUAL && !resent.mayHold(bin, output.key);
+if (match == SinkPrints.Match.UNREAD || (isThere && !resent.catchUp(bin, generation))) {
+ return false;
+}
+if (!isThere) {
+ resent.add(bin, output.key);
+ sender.send(bin, generation, output);
+}
+return true;
     }
 
     private static Output copyOf(Output output) {
@@ -104,7 +120,7 @@ final class OutputInDoubt implements AutoCloseable {
     boolean advance(int records) {
         boolean worked;
         try {
-            worked = prints.read(records);
+            worked = prints.read(records) || resent.read(records);
         } catch (LogGapException _) {
             return false; // That is another loss, which halts the lane.
         }
@@ -130,5 +146,6 @@ final class OutputInDoubt implements AutoCloseable {
     @Override
     public void close() {
         prints.close();
+resent.close();
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.core.worker.output;
 
+import dev.tidewater.core.log.Stretch;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Headers;
@@ -39,6 +40,8 @@ final class SinkPrints implements AutoCloseable {
     enum Match {
         /// It has the same key, value, headers and time.
         EQUAL,
+        /// It is equal, but an earlier output of its key may lie behind it.
+        OVERTAKEN,
         OTHER,
         NONE,
         /// It has to [#read] on first.
@@ -58,6 +61,11 @@ final class SinkPrints implements AutoCloseable {
     /// By chunk, the least recently used first.
     private final LinkedHashMap<Long, ChunkPrints> kept = new LinkedHashMap<>(KEPT_CHUNKS, 1, true);
 
+    /// By bin, the highest ordinal so far in the first reading.
+    private final Map<Integer, Long> highest = new HashMap<>();
+    /// The keys of the records that lie behind a higher ordinal of their bin.
+    private final KeyFilter late = new KeyFilter();
+
     private final ByteWriter content = new ByteWriter();
     private final CRC32C checksum = new CRC32C();
     private ChunkPrints reading = new ChunkPrints();
@@ -66,8 +74,7 @@ final class SinkPrints implements AutoCloseable {
     private int searched;
 
     private boolean isIndexed;
-    private @Nullable LogReader reader;
-    private long readTo;
+    private @Nullable Stretch reader;
 
     SinkPrints(Log log, Partition sink, int stage, OutputStart own, Offsets offsets) {
         this.own = own;
@@ -108,9 +115,12 @@ final class SinkPrints implements AutoCloseable {
             OptionalLong last = chunk.last(bin, output.ordinal);
             if (last.isPresent()) {
                 byte[] headers = output.hasHeaders() ? output.note.toArray() : new byte[0];
-                return last.getAsLong() == print(output.key, output.value, headers, output.timeMs)
-                        ? Match.EQUAL
-                        : Match.OTHER;
+                if (last.getAsLong() != print(output.key, output.value, headers, output.timeMs)) {
+ return Match.OTHER;
+ }
+ boolean isOvertaken = late.mayHold(output.key) && (chunk.hasLowerBehind(bin, output.ordinal)
+   || newestFirst.stream().anyMatch(other -> other.chunk() > span.chunk() && other.firstOrdinal() < output.ordinal));
+ return isOvertaken ? Match.OVERTAKEN : Match.EQUAL;
             }
         }
         return Match.NONE;
@@ -118,43 +128,38 @@ final class SinkPrints implements AutoCloseable {
 
     private void open(long from, long to) {
         close();
-        reader = log.read(sink, from, Log.Isolation.REPLICATED);
-        readTo = to;
+        reader = new Stretch(log, sink, new Offsets(from, to));
     }
 
     /// Reads up to so many records, and returns whether it got anywhere.
     ///
     /// @throws dev.tidewater.core.log.LogGapException if the sink has gone back
     boolean read(int limit) {
-        LogReader records = reader;
-        if (records == null) {
+        if (reader == null) {
             return false;
         }
-        int count = 0;
-        try {
-            for (LogRecord record;
-                    count < limit && (record = records.peek()) != null && record.offset() < readTo;
-                    count++) {
-                note(record);
-                records.advance();
-            }
-            LogRecord next = records.peek();
-            if ((next == null ? records.position() : next.offset()) < readTo) {
-                return count > 0;
-            }
+        boolean worked = reader.read(limit, this::note);
+        if (reader.isDone()) {
             finishChunk();
             isIndexed = true;
             close();
-        } catch (TrimmedException e) {
-            open(e.start(), readTo);
         }
-        return true;
+        return worked;
+    }
+
+    /// Null unless the record is the lane's own output.
+    @Nullable OutputPosition positionOf(LogRecord record) {
+        OutputPosition at = OutputPosition.of(record);
+        return at != null && at.stage() == stage && own.includes(record.offset(), at) ? at : null;
     }
 
     private void note(LogRecord record) {
-        OutputPosition at = OutputPosition.of(record);
-        if (at == null || at.stage() != stage || !own.includes(record.offset(), at)) {
+        OutputPosition at = positionOf(record);
+        if (at == null) {
             return;
+        }
+        if (!isIndexed && highest.merge(at.bin(), at.ordinal(), Math::max) > at.ordinal()) {
+            late.add(record.key());
         }
         long chunk = (record.offset() - offsets.from()) / CHUNK_OFFSETS;
         if (chunk != readingChunk) {

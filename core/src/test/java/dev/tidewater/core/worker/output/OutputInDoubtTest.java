@@ -21,7 +21,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/// In the sink, each output's value is one more than its ordinal.
+/// In the sink, each output's value is one more than its ordinal. Each has a key of its own,
+/// unless a test says otherwise.
 class OutputInDoubtTest {
     private static final Stage STAGE =
             new Stage(0, Stage.Kind.SOURCE, "in", 0, 1, 2, 1, List.of(new Channel.Sink("out")), List.of(), false, null);
@@ -30,6 +31,16 @@ class OutputInDoubtTest {
     private final MemoryLog log = new MemoryLog(new MemoryLog.Topics(), 1, new WorkerRig.Time());
     private final Appender sink = log.appender(new Partition("out", 0));
     private final List<String> sent = new ArrayList<>();
+ private long keys = Long.MAX_VALUE;
+
+ @Test
+ void behindAGapItRepeatsOnlyTheKeysThatTheGapHad() {
+ keys = 2;
+ LongStream.of(0, 1, 3, 4, 5).forEach(ordinal -> store(0, ordinal));
+ OutputInDoubt doubt = doubtAll();
+ LongStream.range(0, 6).forEach(ordinal -> replay(doubt, 0, ordinal, ordinal + 1));
+ assertThat(sent).containsExactly("0/2", "0/4");
+ }
 
     @Test
     void itFillsAGapAndRepeatsNothing() {
@@ -118,7 +129,7 @@ class OutputInDoubtTest {
         OutputInDoubt doubt = doubtAll();
         AckBarrier barrier = new AckBarrier(new Appender[0]);
 
-        doubt.offer(0, 2, output(0, 1));
+        doubt.offer(0, 2, output(0, 0, 1));
         doubt.holdUp(barrier);
 
         assertThat(barrier.hasPassed()).isFalse();
@@ -134,9 +145,7 @@ class OutputInDoubtTest {
     private void store(int bin, long ordinal, long value) {
         ByteWriter position = new ByteWriter();
         OutputPosition.write(position, 0, STAGE.binNumber(0, bin), 1, ordinal, TIME_MS, (int) ordinal + 1);
-        sink.append(
-                new Slice(),
-                output(ordinal, value).value,
+        sink.append(output(bin, ordinal, value).key, output(bin, ordinal, value).value,
                 new Header(OutputPosition.HEADER, Slice.of(position.toArray())));
     }
 
@@ -147,18 +156,18 @@ class OutputInDoubtTest {
     static OutputInDoubt doubt(MemoryLog log, long end, OutputInDoubt.Sender sender) {
         Rollback rollback =
                 new Rollback(1, 1, null, List.of(new Offsets(0, end)), TIME_MS, null, List.of(), null, null, null);
-        return new OutputInDoubt(log, STAGE, 0, 0, new OutputStart(0, 0, 0), rollback, sender);
+        return new OutputInDoubt(log, STAGE, 0, 0, new OutputStart(0, 0, 0), rollback, _ -> 0, sender);
     }
 
-    private static void replay(OutputInDoubt doubt, int bin, long ordinal, long value) {
-        doubt.offer(bin, 2, output(ordinal, value));
+    private void replay(OutputInDoubt doubt, int bin, long ordinal, long value) {
+        doubt.offer(bin, 2, output(bin, ordinal, value));
         while (doubt.isWaiting()) {
             assertThat(doubt.advance(1_000)).isTrue();
         }
     }
 
-    private static Output output(long ordinal, long value) {
-        Output output = new Output();
+    private Output output(int bin, long ordinal, long value) { Output output = new Output();
+ByteWriter key = new ByteWriter(); key.putInt(bin); key.putLong(ordinal % keys); output.key.set(key);
         output.ordinal = ordinal;
         ByteWriter bytes = new ByteWriter();
         bytes.putLong(value);

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/// Every history of one bin with three inputs and three accidents. In each, the input and the sink lose any number of
+/// Every history of one key with three inputs and three accidents. In each, the input and the sink lose any number of
 /// their last records, one more input may be answered before the bin stops, and the replay may be cut short anywhere,
 /// by a takeover or by the next accident.
 class SmallHistoriesTest {
@@ -94,21 +94,21 @@ class SmallHistoriesTest {
     /// Checks the replay with a takeover at each place, and returns what is there at each.
     private static List<History> replays(Job job, History damaged) {
         List<Answer> due = job.answers(damaged.inputs());
-        List<Answer> sent = sentByNewOwner(damaged.sink(), due);
+        List<Answer> sent = sentByNewOwner(damaged.sink(), List.of(), due);
         assertThat(lastOfEachOrdinal(join(damaged.sink(), sent))
                         .headMap(due.size())
                         .values())
                 .as("what stands after %s", damaged)
                 .containsExactlyElementsOf(due.stream().map(Answer::value).toList());
-        assertThat(sent)
-                .as("the repeats after %s", damaged)
-                .noneMatch(answer ->
-                        answer.value().equals(lastOfEachOrdinal(damaged.sink()).get(answer.ordinal())));
+        List<Integer> ordinals = join(damaged.sink(), sent).stream().map(Answer::ordinal).toList();
+assertThat(due.stream().map(answer -> ordinals.lastIndexOf(answer.ordinal()))).as("the order after %s", damaged).isSorted();
+assertThat(sent).as("the repeats that the order does not need after %s", damaged).noneMatch(answer -> answer.value().equals(lastOfEachOrdinal(damaged.sink()).get(answer.ordinal()))
+ && ordinals.subList(0, damaged.sink().size()).lastIndexOf(answer.ordinal()) > ordinals.lastIndexOf(answer.ordinal() - 1));
         List<History> all = new ArrayList<>();
         for (int settled = 0; settled <= due.size(); settled++) {
             List<Answer> early =
                     sent.stream().filter(due.subList(0, settled)::contains).toList();
-            assertThat(join(early, sentByNewOwner(damaged.sink(), due.subList(settled, due.size()))))
+            assertThat(join(early, sentByNewOwner(damaged.sink(), early, due.subList(settled, due.size()))))
                     .as("the output with a takeover at %d after %s", settled, damaged)
                     .isEqualTo(sent);
             all.add(new History(damaged.inputs(), settled, join(damaged.sink(), early)));
@@ -122,10 +122,10 @@ class SmallHistoriesTest {
         return last;
     }
 
-    private static List<Answer> sentByNewOwner(List<Answer> doubted, List<Answer> replay) {
+    private static List<Answer> sentByNewOwner(List<Answer> doubted, List<Answer> since, List<Answer> replay) {
         MemoryLog log = new MemoryLog(new MemoryLog.Topics(), 1, new WorkerRig.Time());
         Appender sink = log.appender(new Partition("out", 0));
-        for (Answer answer : doubted) {
+        for (Answer answer : join(doubted, since)) {
             ByteWriter position = new ByteWriter();
             OutputPosition.write(position, 0, 0, 1, answer.ordinal(), 0, answer.digest());
             sink.append(

@@ -1,0 +1,54 @@
+package dev.tidewater.core.log;
+
+import java.util.function.Consumer;
+
+/// One reading of the records that a partition still has among some offsets.
+public final class Stretch implements AutoCloseable {
+    private final Log log;
+    private final Partition partition;
+    private final long to;
+    private LogReader reader;
+    private boolean isDone;
+
+    public Stretch(Log log, Partition partition, Offsets offsets) {
+        this.log = log;
+        this.partition = partition;
+        this.to = offsets.to();
+        this.reader = log.read(partition, offsets.from(), Log.Isolation.REPLICATED);
+    }
+
+    /// Shows up to so many more records, and returns whether it got anywhere.
+    ///
+    /// @throws LogGapException if the partition has gone back
+    public boolean read(int limit, Consumer<LogRecord> visitor) {
+        try {
+            for (int count = 0; count < limit && !isDone; count++) {
+                LogRecord next = reader.peek();
+                if ((next == null ? reader.position() : next.offset()) >= to) {
+                    close();
+                } else if (next == null) {
+                    return count > 0;
+                } else {
+                    visitor.accept(next);
+                    reader.advance();
+                }
+            }
+        } catch (TrimmedException e) {
+            reader.close();
+            reader = log.read(partition, e.start(), Log.Isolation.REPLICATED);
+        }
+        return true;
+    }
+
+    public boolean isDone() {
+        return isDone;
+    }
+
+    @Override
+    public void close() {
+        if (!isDone) {
+            isDone = true;
+            reader.close();
+        }
+    }
+}
