@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// A sink keeps an abandoned answer, and loses the one that replaced it. That is either made again, or the abandoned
-/// one is named as a record that cannot be vouched for.
+/// one is named, and does not stand.
 @Tag("slow")
 @ParameterizedClass
 @EnumSource
@@ -105,7 +105,7 @@ class LostReplacementTest {
     }
 
     private void demandThatItIsNamed() {
-        assertThat(standing()).containsExactly("a 1", "lost 2");
+        assertThat(standing()).containsExactly("a 1");
         assertThat(unvouched())
                 .singleElement()
                 .matches(sent ->

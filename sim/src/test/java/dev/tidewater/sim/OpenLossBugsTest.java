@@ -1,5 +1,6 @@
 package dev.tidewater.sim;
 
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -43,7 +44,7 @@ class OpenLossBugsTest {
     }
 
     @Test
-    @KnownBug(id = "doubt-1", failsWith = "[\"a 1\", \"lost 2\"]")
+    
     void anAbandonedAnswerNeverStandsAgain() {
         long end = scene.source.end();
         send("lost");
@@ -56,11 +57,10 @@ class OpenLossBugsTest {
         scene.world.brokers().goBack(scene.sink, replacement);
         scene.pass(10);
         scene.acceptLosses();
-        assertThat(standing()).doesNotContain("lost 2");
+        assertThat(standing()).containsExactly("a 1");
     }
 
     @Test
-    @KnownBug(id = "J-2", failsWith = "the hole is reported")
     void aHoleInTheMiddleOfASinkIsReported() {
         long from = scene.sink.end();
         send("b");
@@ -70,6 +70,19 @@ class OpenLossBugsTest {
         assertThat(scene.problems())
                 .as("the hole is reported")
                 .anyMatch(each -> each.startsWith("out-0 has lost records"));
+scene.acceptLosses();
+restart(() -> {});
+assertThat(scene.problems()).isEmpty();
+assertThat(standing()).containsExactly("a 1", "b 2", "c 3");
+}
+
+@Test
+void aSmallHoleInALongSinkIsReportedWhileTheJobRuns() {
+IntStream.range(0, 11_000).forEach(_ -> scene.send("key", "more"));
+scene.pass(10);
+scene.sink.loseBetween(7_000, 7_001);
+scene.pass(70);
+assertThat(scene.problems()).anyMatch(each -> each.startsWith("out-0 has lost records"));
     }
 
     @Test

@@ -114,7 +114,7 @@ class OpenRecoveryBugsTest {
     }
 
     @Test
-    @KnownBug(id = "J-10", failsWith = "the first counts that the new leader gives")
+    
     void anElectionDoesNotLowerALargeLanesCounts() {
         Layout layout =
                 new Layout(Flow.graphOf(new Fanning("job"), Map.of()), new JobSpec(1, 2048, 1, 1, "secret", Map.of()));

@@ -7,13 +7,15 @@ public final class Stretch implements AutoCloseable {
     private final Log log;
     private final Partition partition;
     private final long to;
-    private LogReader reader;
+    private long from;
+private LogReader reader;
     private boolean isDone;
 
     public Stretch(Log log, Partition partition, Offsets offsets) {
         this.log = log;
         this.partition = partition;
-        this.to = offsets.to();
+        this.from = offsets.from();
+this.to = offsets.to();
         this.reader = log.read(partition, offsets.from(), Log.Isolation.REPLICATED);
     }
 
@@ -35,12 +37,16 @@ public final class Stretch implements AutoCloseable {
             }
         } catch (TrimmedException e) {
             reader.close();
-            reader = log.read(partition, e.start(), Log.Isolation.REPLICATED);
+            from = e.start();
+reader = log.read(partition, from, Log.Isolation.REPLICATED);
         }
         return true;
     }
 
-    public boolean isDone() {
+    /// Its first offset, or a later one up to which it has found the partition trimmed.
+public long from() { return from; }
+
+public boolean isDone() {
         return isDone;
     }
 

@@ -1,5 +1,6 @@
 package dev.tidewater.core.logbook;
 
+import java.util.HashMap;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -203,6 +204,17 @@ public final class Logbook {
         }
     }
 
+    /// The output that an acceptance has turned out to abandon in a sink's partition. It needs format 6.
+public record Replaced(int acceptance, Partition sink, List<OfBin> bins) implements Entry {
+/// The `bin` is as in an [OutputCount].
+public record OfBin(int stage, int bin, List<OutputCount.Abandoned> runs) {}
+
+@Override
+public String name() {
+return "replaced-%d-%08x-%d".formatted(acceptance, sink.topic().hashCode(), sink.index());
+}
+}
+
     /// A resize has been given this incarnation, which no other may get. It needs format 6.
     public record Numbered(int incarnation) implements Entry {
         @Override
@@ -286,7 +298,8 @@ public final class Logbook {
     private @Nullable Restored restored;
     private final SortedMap<Integer, Undone> undone = new TreeMap<>();
     private final Map<Integer, Undone> leaving = new TreeMap<>();
-    private int lastIncarnation;
+    private final Map<Partition, List<Replaced>> replaced = new HashMap<>();
+private int lastIncarnation;
 
     /// The most acceptances that a stored entry counts. A restore may have taken those themselves.
     private final int counted;
@@ -302,7 +315,7 @@ public final class Logbook {
             case Found found -> found.acceptances();
             case Begun each -> each.number() - 1;
             case Undone each -> each.number() - 1;
-            case Stopped _, Restored _, Numbered _, Leaving _ -> 0;
+            case Stopped _, Restored _, Numbered _, Replaced _, Leaving _ -> 0;
             case Accepted acceptance -> acceptance.number();
             case Sealed sealed -> sealed.id().acceptances();
         };
@@ -312,6 +325,7 @@ public final class Logbook {
         switch (entry) {
             case Page page -> pages.add(page);
             case Sealed _ -> {}
+case Replaced each -> replaced.computeIfAbsent(each.sink(), _ -> new ArrayList<>()).add(each);
             case Restored start -> restored = start;
             case Numbered(int incarnation) -> lastIncarnation = Math.max(lastIncarnation, incarnation);
             case Leaving(Undone each) -> leaving.put(each.number() - 1, each);
@@ -352,7 +366,11 @@ public final class Logbook {
         return undone.values().stream().anyMatch(each -> run.incarnation() <= each.through());
     }
 
-    public List<OutputCount> undoneCounts() {
+    public List<Replaced> replacedIn(Partition sink) {
+return List.copyOf(replaced.getOrDefault(sink, List.of()));
+}
+
+public List<OutputCount> undoneCounts() {
         return undone.values().stream().flatMap(each -> each.counts().stream()).toList();
     }
 

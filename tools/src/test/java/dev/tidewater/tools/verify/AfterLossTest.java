@@ -52,7 +52,9 @@ class AfterLossTest {
 
     private final BridgedRun run = new BridgedRun(Formats.NEWEST);
 
-    @TempDir
+    private long repeatedTo;
+
+@TempDir
     Path scratch;
 
     @BeforeEach
@@ -89,6 +91,7 @@ class AfterLossTest {
 
 @Test
 void soDoesARepeatThatRestoresTheOrder() throws InterruptedException {
+repeatedTo = 1;
 assertThat(findings("d1 a0+ d1+", 1, 2)).isEmpty(); }
 
     @ParameterizedTest
@@ -163,7 +166,7 @@ assertThat(findings("d1 a0+ d1+", 1, 2)).isEmpty(); }
         }
     }
 
-    private static Logbook.Accepted accepted(@Nullable Long pointMs, long listedTo) {
+    private Logbook.Accepted accepted(@Nullable Long pointMs, long listedTo) {
         var loss = new Logbook.Found(0, 0, new Sighting(IN, Landmark.reached(2)));
         var listed = List.of(new Outcome.Sent(OUT, new Offsets(1, listedTo)));
         return new Logbook.Accepted(
@@ -171,7 +174,7 @@ assertThat(findings("d1 a0+ d1+", 1, 2)).isEmpty(); }
                 0,
                 List.of(loss),
                 null,
-                new Outcome(pointMs, listed, List.of(), List.of(), List.of(), List.of(), List.of(), null, null));
+                new Outcome(pointMs, listed, List.of(new Outcome.Sent(OUT, new Offsets(0, repeatedTo))), List.of(), List.of(), List.of(), List.of(), null, null));
     }
 
     private void copy(char name, long offset, int rollback) {

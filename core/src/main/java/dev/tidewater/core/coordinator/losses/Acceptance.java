@@ -363,7 +363,7 @@ final class Acceptance {
                     lane.ledger().footing(),
                     sinksOf(lane).map(remains::end).toList(),
                     damage.in(lane.id()),
-                    sinksOf(lane).map(damage::unexpiredFrom).toList());
+                    sinksOf(lane).map(damage::scannedFrom).toList());
         }
         return accepted(
                 losses, lookout.points().newestFirst().stream().findFirst().orElse(null), null);

@@ -91,8 +91,12 @@ record Damage(Layout layout, List<Sighting> losses, boolean followsUnknown, long
                 .orElse(0);
     }
 
-    /// The offset before which a sink's records are known to have expired.
-    long unexpiredFrom(Partition sink) {
+    /// The offset before which a sink's records are known to have expired. Compaction leaves each key's last one, so a
+    /// scan still reads what is left of those.
+    long scannedFrom(Partition sink) {
+        if (layout.graph().wiring().compacts(sink.topic())) {
+            return 0;
+        }
         return losses.stream()
                 .filter(lost -> lost.expired() && lost.partition().equals(sink))
                 .mapToLong(lost -> lost.landmark().offset() + 1)

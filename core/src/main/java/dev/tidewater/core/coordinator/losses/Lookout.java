@@ -52,7 +52,9 @@ final class Lookout {
     private final Lineage lineage;
     private final StoreHold hold;
     private final AddedLanes added;
-    private final Every turns;
+    private final SinkPatrol patrol;
+private final Replacements replacements;
+private final Every turns;
     /// The lanes in which nothing is decided, because they are halted or have not been looked at in this term.
     private final Set<Lane> held;
 
@@ -96,7 +98,9 @@ final class Lookout {
         this.hold = new StoreHold(context, logbook, this::onLoss, () -> writeClusterPage(false));
         this.lineage = new Lineage(context, logbook);
         this.added = new AddedLanes(context, lanes);
-        this.held = new LinkedHashSet<>(lanes);
+        this.patrol = new SinkPatrol(context.log(), layout);
+this.replacements = new Replacements(context, lanes, logbook);
+this.held = new LinkedHashSet<>(lanes);
         List<Sighting> expected = logbook.expected();
         expected.forEach(seen -> watches.of(seen.partition()).expect(seen));
         var _ = watches.ask(expected.stream().map(Sighting::partition).toList());
@@ -235,8 +239,15 @@ final class Lookout {
                 points.advance();
                 lineage.review();
             }
-        } else {
-            points.abandon();
+        if (hasTakenOver()) {
+replacements.advance(context.clock().nowMs());
+}
+if (hasTakenOver() && !context.ledger().state().hasStopped()) {
+patrol.advance(context.clock().nowMs());
+}
+} else { replacements.abandon();
+patrol.abandon();
+points.abandon();
         }
         recording.removeIf(CompletableFuture::isDone);
         boolean worked = false;
@@ -418,7 +429,9 @@ final class Lookout {
     }
 
     void close() {
-        hold.close();
+        patrol.abandon();
+replacements.close();
+hold.close();
         pages.close();
         points.close();
         lineage.close();

@@ -383,7 +383,7 @@ public final class Losses {
                 own == null ? spec : Successor.takingOver(spec, own),
                 Stream.concat(
                                 Stream.ofNullable(lookout.lineage().counts()).flatMap(List::stream),
-                                OutputCounts.finalOf(context.layout(), lanes))
+                                OutputCounts.finalOf(context.layout(), lanes, lookout.logbook()))
                         .toList());
         return recordStop(new Logbook.Stopped(
                 requireNonNull(run.pause()).wallMs(),

@@ -1,5 +1,9 @@
 package dev.tidewater.core.coordinator.losses;
 
+import java.util.stream.IntStream;
+import java.util.function.Predicate;
+import java.util.HashMap;
+import java.util.Map;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.ledger.Mark;
@@ -34,11 +38,27 @@ final class OutputCounts {
             throw new RefusedException(
                     RefusedException.Kind.INVALID, "there are counts only once this release has accepted a loss");
         }
-        return lanes.stream()
-                .filter(lane -> layout.stage(lane.id().stage()).kind() != Stage.Kind.BRIDGE)
-                .flatMap(lane -> of(layout, lane).stream())
-                .toList();
-    }
+        List<Lane> counted = lanes.stream().filter(lane -> isCounted(layout, lane)).toList();
+counted.forEach(lane -> demandCounts(layout, lane));
+return counted.stream().flatMap(lane -> of(layout, lane, logbook, each -> hasGapSince(each, logbook))).toList();
+}
+
+static boolean isCounted(Layout layout, Lane lane) {
+return layout.stage(lane.id().stage()).kind() != Stage.Kind.BRIDGE;
+}
+
+    /// A lane that is too large for marks has its counts told again in each term.
+private static void demandCounts(Layout layout, Lane lane) {
+long untold = lane.ledger().all().stream().filter(bin -> lane.ledger().counts().place(bin) == null).count();
+if (untold > 0 && !Marks.fit(layout.stage(lane.id().stage()))) {
+throw new RefusedException(RefusedException.Kind.NOT_LEADER, "%d bins of lane %s have yet to tell the leader their counts; try again shortly".formatted(untold, lane.id()));
+}
+}
+
+private static boolean hasGapSince(Logbook.Replaced replaced, Logbook logbook) {
+return logbook.accepted().stream().filter(later -> later.number() > replaced.acceptance())
+.flatMap(later -> Stream.ofNullable(later.outcome())).anyMatch(outcome -> outcome.gaps().contains(replaced.sink()));
+}
 
     /// Those of a layout that has been undone.
     static List<OutputCount> noneOf(Layout layout) {
@@ -55,9 +75,7 @@ final class OutputCounts {
                             stage.index(),
                             stage.binNumber(lane.index(), bin),
                             0,
-                            OutputCount.FOR_GOOD,
-                            0,
-                            0));
+                            OutputCount.FOR_GOOD, 0, 0, List.of()));
                 }
             }
         }
@@ -65,36 +83,37 @@ final class OutputCounts {
     }
 
     /// Those of the lanes that have stopped, and whose ledgers show it.
-    static Stream<OutputCount> finalOf(Layout layout, List<Lane> lanes) {
+    static Stream<OutputCount> finalOf(Layout layout, List<Lane> lanes, Logbook logbook) {
         return lanes.stream()
                 .filter(lane -> lane.ledger().rewinds().lastRollback() != null
                         && lane.ledger().saving() != null
                         && !lane.ledger().lacksFinalCounts())
-                .flatMap(lane -> of(layout, lane).stream())
+                .flatMap(lane -> of(layout, lane, logbook, _ -> true))
                 .map(OutputCount::forGood);
     }
 
-    private static List<OutputCount> of(Layout layout, Lane lane) {
-        Stage stage = layout.stage(lane.id().stage());
-        Marks marks = lane.ledger().counts();
-        List<Partition> sinks = stage.sinks(lane.id().index());
-        List<OutputCount> counts = new ArrayList<>();
-        for (int sink = 0; sink < sinks.size(); sink++) {
-            OutputStart own = OutputStart.of(layout, lane.id(), lane.ledger(), sink);
-            for (int bin = 0; bin < stage.binsPerLane(); bin++) {
-                Mark.Place place = marks.place(bin);
-                counts.add(new OutputCount(
-                        sinks.get(sink).topic(),
-                        sinks.get(sink).index(),
-                        own.incarnation(),
-                        stage.index(),
-                        stage.binNumber(lane.id().index(), bin),
-                        marks.records(bin, sink),
-                        place == null ? 0 : place.reachedMs(),
-                        own.offset(),
-                        own.timeMs()));
-            }
-        }
-        return counts;
-    }
+
+private static Stream<OutputCount> of(Layout layout, Lane lane, Logbook logbook, Predicate<Logbook.Replaced> isNeeded) {
+List<Partition> sinks = layout.stage(lane.id().stage()).sinks(lane.id().index());
+return IntStream.range(0, sinks.size()).boxed().flatMap(sink -> {
+Map<Integer, List<OutputCount.Abandoned>> byBin = new HashMap<>();
+logbook.replacedIn(sinks.get(sink)).stream().filter(isNeeded).flatMap(each -> each.bins().stream())
+.filter(each -> each.stage() == lane.id().stage())
+.forEach(each -> byBin.computeIfAbsent(each.bin(), _ -> new ArrayList<>()).addAll(each.runs()));
+return of(layout, lane, sink).map(count -> count.without(byBin.getOrDefault(count.bin(), List.of())));
+});
+}
+
+    /// Those of one of a lane's sinks, as its ledger has them.
+static Stream<OutputCount> of(Layout layout, Lane lane, int sink) {
+Stage stage = layout.stage(lane.id().stage());
+Marks marks = lane.ledger().counts();
+Partition partition = stage.sinks(lane.id().index()).get(sink);
+OutputStart own = OutputStart.of(layout, lane.id(), lane.ledger(), sink);
+return IntStream.range(0, stage.binsPerLane()).mapToObj(bin -> {
+Mark.Place place = marks.place(bin);
+return new OutputCount(partition.topic(), partition.index(), own.incarnation(), stage.index(), stage.binNumber(lane.id().index(), bin),
+marks.records(bin, sink), place == null ? 0 : place.reachedMs(), own.offset(), own.timeMs(), List.of());
+});
+}
 }
