@@ -173,10 +173,12 @@ final class AcceptLossCommand extends ClusterAction {
             parts.add(ranges(outcome.abandoned()));
         }
         if (!outcome.repeated().isEmpty()) {
-parts.add("Where a key's earlier output is sent again, its records at these offsets follow once more, to keep their order:");
-parts.add(ranges(outcome.repeated()));
-}
-outcome.givenUp().forEach(lane ->
+            parts.add(
+                    "Where a key's earlier output is sent again, its records at these offsets follow once more, to keep their order:");
+            parts.add(ranges(outcome.repeated()));
+        }
+        outcome.givenUp()
+                .forEach(lane ->
                         parts.add(lane + " was given up. Its bins may miss surviving input, or count it twice."));
         outcome.unreplaced()
                 .forEach(each -> parts.add(

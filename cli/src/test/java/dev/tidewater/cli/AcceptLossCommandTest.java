@@ -31,7 +31,8 @@ class AcceptLossCommandTest {
         Outcome.Sent sent = new Outcome.Sent(new Partition("totals", 3), new Offsets(40, 50));
         Outcome outcome = new Outcome(
                 1L,
-                List.of(sent), List.of(),
+                List.of(sent),
+                List.of(),
                 List.of(new Partition("alerts", 1)),
                 List.of(),
                 List.of(new Partition("between", 2)),
@@ -61,7 +62,15 @@ class AcceptLossCommandTest {
 
     private static Loss accepted(long atMs, Partition sink, Offsets abandoned, List<Partition> gaps) {
         Outcome outcome = new Outcome(
-                1L, List.of(new Outcome.Sent(sink, abandoned)), List.of(), gaps, List.of(), List.of(), List.of(), null, null);
+                1L,
+                List.of(new Outcome.Sent(sink, abandoned)),
+                List.of(),
+                gaps,
+                List.of(),
+                List.of(),
+                List.of(),
+                null,
+                null);
         return new Loss("in", 0, 1, atMs, atMs, "lost", outcome);
     }
 }

@@ -60,7 +60,8 @@ class AbandonedOutputTest {
 
         scene.acceptLosses();
 
-        assertThat(verdicts()).containsExactly("a 1 stands", "lost 2 is abandoned", "c 3 is abandoned", "b 2 stands", "c 3 stands");
+        assertThat(verdicts())
+                .containsExactly("a 1 stands", "lost 2 is abandoned", "c 3 is abandoned", "b 2 stands", "c 3 stands");
     }
 
     @Test

@@ -1,6 +1,5 @@
 package dev.tidewater.sim;
 
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.invariant.Standing;
 import dev.tidewater.testing.KnownBug;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -34,7 +34,6 @@ class OpenLossBugsTest {
     }
 
     @Test
-    
     void outputThatIsSentAgainKeepsItsKeysOrder() {
         long from = scene.sink.end();
         send("b");
@@ -44,7 +43,6 @@ class OpenLossBugsTest {
     }
 
     @Test
-    
     void anAbandonedAnswerNeverStandsAgain() {
         long end = scene.source.end();
         send("lost");
@@ -70,19 +68,19 @@ class OpenLossBugsTest {
         assertThat(scene.problems())
                 .as("the hole is reported")
                 .anyMatch(each -> each.startsWith("out-0 has lost records"));
-scene.acceptLosses();
-restart(() -> {});
-assertThat(scene.problems()).isEmpty();
-assertThat(standing()).containsExactly("a 1", "b 2", "c 3");
-}
+        scene.acceptLosses();
+        restart(() -> {});
+        assertThat(scene.problems()).isEmpty();
+        assertThat(standing()).containsExactly("a 1", "b 2", "c 3");
+    }
 
-@Test
-void aSmallHoleInALongSinkIsReportedWhileTheJobRuns() {
-IntStream.range(0, 11_000).forEach(_ -> scene.send("key", "more"));
-scene.pass(10);
-scene.sink.loseBetween(7_000, 7_001);
-scene.pass(70);
-assertThat(scene.problems()).anyMatch(each -> each.startsWith("out-0 has lost records"));
+    @Test
+    void aSmallHoleInALongSinkIsReportedWhileTheJobRuns() {
+        IntStream.range(0, 11_000).forEach(_ -> scene.send("key", "more"));
+        scene.pass(10);
+        scene.sink.loseBetween(7_000, 7_001);
+        scene.pass(70);
+        assertThat(scene.problems()).anyMatch(each -> each.startsWith("out-0 has lost records"));
     }
 
     @Test

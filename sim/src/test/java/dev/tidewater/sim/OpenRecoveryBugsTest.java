@@ -114,7 +114,6 @@ class OpenRecoveryBugsTest {
     }
 
     @Test
-    
     void anElectionDoesNotLowerALargeLanesCounts() {
         Layout layout =
                 new Layout(Flow.graphOf(new Fanning("job"), Map.of()), new JobSpec(1, 2048, 1, 1, "secret", Map.of()));

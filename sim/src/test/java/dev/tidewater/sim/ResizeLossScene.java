@@ -308,7 +308,8 @@ final class ResizeLossScene implements AutoCloseable {
                 all.stream().anyMatch(each -> each.pointMs() == null)
                         ? null
                         : all.getLast().pointMs(),
-                joined(all, Outcome::abandoned), joined(all, Outcome::repeated),
+                joined(all, Outcome::abandoned),
+                joined(all, Outcome::repeated),
                 joined(all, Outcome::gaps),
                 joined(all, Outcome::expired),
                 joined(all, Outcome::givenUp),

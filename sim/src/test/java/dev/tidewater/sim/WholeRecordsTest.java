@@ -156,20 +156,20 @@ class WholeRecordsTest {
     }
 
     @Test
-void aKilledJobRepeatsNothingOfWhichCompactionHasLeftALaterRecord() {
-try (Scene scene = running("compacted", 1)) {
-List.of("1", "2").forEach(value -> scene.send("a", value));
-scene.await(() -> rows(scene, false).size() == 2);
-List.of("3", "4").forEach(value -> scene.send("b", value));
-scene.await(() -> rows(scene, false).size() == 4);
-restartWorkers(scene, () -> Cleaner.compactSink(scene.sink, scene.sink.end()));
-scene.acceptLosses();
-assertThat(rows(scene, false)).containsExactly("a=1", "a=2", "b=3", "b=4");
-}
-}
+    void aKilledJobRepeatsNothingOfWhichCompactionHasLeftALaterRecord() {
+        try (Scene scene = running("compacted", 1)) {
+            List.of("1", "2").forEach(value -> scene.send("a", value));
+            scene.await(() -> rows(scene, false).size() == 2);
+            List.of("3", "4").forEach(value -> scene.send("b", value));
+            scene.await(() -> rows(scene, false).size() == 4);
+            restartWorkers(scene, () -> Cleaner.compactSink(scene.sink, scene.sink.end()));
+            scene.acceptLosses();
+            assertThat(rows(scene, false)).containsExactly("a=1", "a=2", "b=3", "b=4");
+        }
+    }
 
-@Test
-void aTakeoverWaitsIfCompactionHasTakenWhatItHasToCount() {
+    @Test
+    void aTakeoverWaitsIfCompactionHasTakenWhatItHasToCount() {
         try (Scene scene = running("compacted", 1)) {
             List.of("1", "gone").forEach(value -> scene.send("a", value));
             scene.await(() -> rows(scene, false).size() == 2);

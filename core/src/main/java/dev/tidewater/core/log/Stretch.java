@@ -8,14 +8,14 @@ public final class Stretch implements AutoCloseable {
     private final Partition partition;
     private final long to;
     private long from;
-private LogReader reader;
+    private LogReader reader;
     private boolean isDone;
 
     public Stretch(Log log, Partition partition, Offsets offsets) {
         this.log = log;
         this.partition = partition;
         this.from = offsets.from();
-this.to = offsets.to();
+        this.to = offsets.to();
         this.reader = log.read(partition, offsets.from(), Log.Isolation.REPLICATED);
     }
 
@@ -38,15 +38,17 @@ this.to = offsets.to();
         } catch (TrimmedException e) {
             reader.close();
             from = e.start();
-reader = log.read(partition, from, Log.Isolation.REPLICATED);
+            reader = log.read(partition, from, Log.Isolation.REPLICATED);
         }
         return true;
     }
 
     /// Its first offset, or a later one up to which it has found the partition trimmed.
-public long from() { return from; }
+    public long from() {
+        return from;
+    }
 
-public boolean isDone() {
+    public boolean isDone() {
         return isDone;
     }
 

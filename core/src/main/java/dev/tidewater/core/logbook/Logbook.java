@@ -1,6 +1,5 @@
 package dev.tidewater.core.logbook;
 
-import java.util.HashMap;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -17,6 +16,7 @@ import dev.tidewater.core.resize.Sizes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -205,15 +205,15 @@ public final class Logbook {
     }
 
     /// The output that an acceptance has turned out to abandon in a sink's partition. It needs format 6.
-public record Replaced(int acceptance, Partition sink, List<OfBin> bins) implements Entry {
-/// The `bin` is as in an [OutputCount].
-public record OfBin(int stage, int bin, List<OutputCount.Abandoned> runs) {}
+    public record Replaced(int acceptance, Partition sink, List<OfBin> bins) implements Entry {
+        /// The `bin` is as in an [OutputCount].
+        public record OfBin(int stage, int bin, List<OutputCount.Abandoned> runs) {}
 
-@Override
-public String name() {
-return "replaced-%d-%08x-%d".formatted(acceptance, sink.topic().hashCode(), sink.index());
-}
-}
+        @Override
+        public String name() {
+            return "replaced-%d-%08x-%d".formatted(acceptance, sink.topic().hashCode(), sink.index());
+        }
+    }
 
     /// A resize has been given this incarnation, which no other may get. It needs format 6.
     public record Numbered(int incarnation) implements Entry {
@@ -299,7 +299,7 @@ return "replaced-%d-%08x-%d".formatted(acceptance, sink.topic().hashCode(), sink
     private final SortedMap<Integer, Undone> undone = new TreeMap<>();
     private final Map<Integer, Undone> leaving = new TreeMap<>();
     private final Map<Partition, List<Replaced>> replaced = new HashMap<>();
-private int lastIncarnation;
+    private int lastIncarnation;
 
     /// The most acceptances that a stored entry counts. A restore may have taken those themselves.
     private final int counted;
@@ -325,7 +325,8 @@ private int lastIncarnation;
         switch (entry) {
             case Page page -> pages.add(page);
             case Sealed _ -> {}
-case Replaced each -> replaced.computeIfAbsent(each.sink(), _ -> new ArrayList<>()).add(each);
+            case Replaced each ->
+                replaced.computeIfAbsent(each.sink(), _ -> new ArrayList<>()).add(each);
             case Restored start -> restored = start;
             case Numbered(int incarnation) -> lastIncarnation = Math.max(lastIncarnation, incarnation);
             case Leaving(Undone each) -> leaving.put(each.number() - 1, each);
@@ -367,10 +368,10 @@ case Replaced each -> replaced.computeIfAbsent(each.sink(), _ -> new ArrayList<>
     }
 
     public List<Replaced> replacedIn(Partition sink) {
-return List.copyOf(replaced.getOrDefault(sink, List.of()));
-}
+        return List.copyOf(replaced.getOrDefault(sink, List.of()));
+    }
 
-public List<OutputCount> undoneCounts() {
+    public List<OutputCount> undoneCounts() {
         return undone.values().stream().flatMap(each -> each.counts().stream()).toList();
     }
 

@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
 public record Outcome(
         @Nullable Long pointMs,
         List<Sent> abandoned,
-@JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<Sent> repeated,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Sent> repeated,
+
         List<Partition> gaps,
         List<Partition> expired,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<Partition> givenUp,

@@ -1,8 +1,8 @@
 package dev.tidewater.core.logbook;
 
-import com.fasterxml.jackson.annotation.Nulls;
-import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 /// How many of a bin's records stand in a sink's partition, after an accepted loss. A record stands if it is the last
 /// one there with its incarnation, stage, bin and ordinal, and that ordinal is below the count.
@@ -12,6 +12,7 @@ import java.util.List;
 /// @param fromOffset if the incarnation is 0, earlier records are from before a resize or a restore, and not counted
 /// @param fromMs the same holds for records of its stage with earlier times
 /// @param abandoned records that do not stand all the same, and whose replacements the sink may have lost
+
 public record OutputCount(
         String topic,
         int partition,
@@ -21,16 +22,23 @@ public record OutputCount(
         long count,
         long reachedMs,
         long fromOffset,
-        long fromMs, @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<Abandoned> abandoned) {
+        long fromMs,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Abandoned> abandoned) {
     /// The records of this generation or an earlier one, from one ordinal on and below another.
-public record Abandoned(int generation, long fromOrdinal, long toOrdinal) {}
+    public record Abandoned(int generation, long fromOrdinal, long toOrdinal) {}
 
     /// The `reachedMs` of a layout that has ended. It is the last time with a year of four digits.
     public static final long FOR_GOOD = 253_402_300_799_999L;
 
     public OutputCount forGood() {
-        return new OutputCount(topic, partition, incarnation, stage, bin, count, FOR_GOOD, fromOffset, fromMs, abandoned); }
+        return new OutputCount(
+                topic, partition, incarnation, stage, bin, count, FOR_GOOD, fromOffset, fromMs, abandoned);
+    }
 
-public OutputCount without(List<Abandoned> records) {
-return new OutputCount(topic, partition, incarnation, stage, bin, count, reachedMs, fromOffset, fromMs, records); }
+    public OutputCount without(List<Abandoned> records) {
+        return new OutputCount(
+                topic, partition, incarnation, stage, bin, count, reachedMs, fromOffset, fromMs, records);
+    }
 }

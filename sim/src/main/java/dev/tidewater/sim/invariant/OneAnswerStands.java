@@ -1,22 +1,22 @@
 package dev.tidewater.sim.invariant;
 
-import dev.tidewater.core.wire.OutputPosition;
-import java.util.function.Function;
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.logbook.OutputCount;
+import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.sim.log.Brokers;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.workload.Counting;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 
 /// Once a job is at rest after its losses, the manual's rule decides about every record. It leaves as many as the bins
 /// have counted, at most one of them for each input, and abandons only what an acceptance has listed. Only an input
@@ -26,8 +26,8 @@ public final class OneAnswerStands implements Invariant {
 
     private record Key(Partition sink, int incarnation, int stage, int bin, String bytes) {}
 
-private final Map<Key, Long> lastOrdinals = new LinkedHashMap<>();
-private final Brokers brokers;
+    private final Map<Key, Long> lastOrdinals = new LinkedHashMap<>();
+    private final Brokers brokers;
     private final List<Outcome> outcomes;
     private final KeptStateCounts kept;
     private final Standing standing;
@@ -58,8 +58,16 @@ private final Brokers brokers;
         String text = new String(requireNonNull(record.payload().value()), UTF_8);
         Standing.Verdict verdict = standing.of(sink, record.offset());
         String fault = switch (verdict) {
-            case STANDS -> !isInOrder(sink, record) ? "stands behind a later output of its key" : isFirstAnswer(sink, text) || kept.isGivenUp(sink, record) ? null : "is a second answer that stands";
-            case ABANDONED -> isListed(sink, record.offset(), Outcome::abandoned) || isListedRepeat(sink, record) ? null : "is abandoned, but not listed";
+            case STANDS ->
+                !isInOrder(sink, record)
+                        ? "stands behind a later output of its key"
+                        : isFirstAnswer(sink, text) || kept.isGivenUp(sink, record)
+                                ? null
+                                : "is a second answer that stands";
+            case ABANDONED ->
+                isListed(sink, record.offset(), Outcome::abandoned) || isListedRepeat(sink, record)
+                        ? null
+                        : "is abandoned, but not listed";
             case UNCOUNTED -> "is still not counted";
         };
         if (fault != null) {
@@ -74,21 +82,31 @@ private final Brokers brokers;
     }
 
     private boolean isInOrder(Partition sink, Stored record) {
-long ordinal = Standing.positionOf(record).ordinal();
-return lastOrdinals.merge(keyOf(sink, record), ordinal, Math::max) == ordinal;
-}
+        long ordinal = Standing.positionOf(record).ordinal();
+        return lastOrdinals.merge(keyOf(sink, record), ordinal, Math::max) == ordinal;
+    }
 
-private static Key keyOf(Partition sink, Stored record) {
-OutputPosition at = Standing.positionOf(record);
-return new Key(sink, at.incarnation(), at.stage(), at.bin(), Arrays.toString(record.payload().key()));
-}
+    private static Key keyOf(Partition sink, Stored record) {
+        OutputPosition at = Standing.positionOf(record);
+        return new Key(
+                sink,
+                at.incarnation(),
+                at.stage(),
+                at.bin(),
+                Arrays.toString(record.payload().key()));
+    }
 
-private boolean isListedRepeat(Partition sink, Stored record) {
-return isListed(sink, record.offset(), Outcome::repeated) && brokers.partition(sink).records().stream().anyMatch(later -> later.offset() > record.offset()
- && Arrays.equals(later.payload().value(), record.payload().value()) && keyOf(sink, later).equals(keyOf(sink, record)));
-}
+    private boolean isListedRepeat(Partition sink, Stored record) {
+        return isListed(sink, record.offset(), Outcome::repeated)
+                && brokers.partition(sink).records().stream()
+                        .anyMatch(later -> later.offset() > record.offset()
+                                && Arrays.equals(
+                                        later.payload().value(),
+                                        record.payload().value())
+                                && keyOf(sink, later).equals(keyOf(sink, record)));
+    }
 
-private boolean isListed(Partition sink, long offset, Function<Outcome, List<Outcome.Sent>> list) {
+    private boolean isListed(Partition sink, long offset, Function<Outcome, List<Outcome.Sent>> list) {
         return outcomes.stream()
                 .flatMap(outcome -> list.apply(outcome).stream())
                 .anyMatch(sent -> sent.sink().equals(sink) && sent.offsets().contains(offset));

@@ -1,20 +1,20 @@
 package dev.tidewater.sim.invariant;
 
-import dev.tidewater.sim.log.Stored;
-import dev.tidewater.sim.log.SimPartition;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.sim.log.Brokers;
+import dev.tidewater.sim.log.SimPartition;
+import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.workload.Counting;
 import dev.tidewater.sim.workload.Counting.Input;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 

@@ -77,10 +77,13 @@ public final class Standing {
     }
 
     private static Verdict ofLast(OutputPosition at, OutputCount count) {
-        if (count.abandoned().stream().anyMatch(each -> at.generation() <= each.generation() && each.fromOrdinal() <= at.ordinal() && at.ordinal() < each.toOrdinal())) {
-return Verdict.ABANDONED;
-}
-if (at.ordinal() < count.count()) {
+        if (count.abandoned().stream()
+                .anyMatch(each -> at.generation() <= each.generation()
+                        && each.fromOrdinal() <= at.ordinal()
+                        && at.ordinal() < each.toOrdinal())) {
+            return Verdict.ABANDONED;
+        }
+        if (at.ordinal() < count.count()) {
             return Verdict.STANDS;
         }
         return at.timeMs() < count.reachedMs() ? Verdict.ABANDONED : Verdict.UNCOUNTED;

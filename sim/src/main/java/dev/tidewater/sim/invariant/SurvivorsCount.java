@@ -25,14 +25,16 @@ public final class SurvivorsCount implements Invariant {
     private final Brokers brokers;
     private final List<Outcome.Sent> abandoned;
     private final List<Outcome.Sent> repeated;
-private final Set<Input> survivors;
+    private final Set<Input> survivors;
 
     public SurvivorsCount(Counting workload, Brokers brokers, List<Outcome> outcomes) {
         this.workload = workload;
         this.sent = workload.inputs();
         this.brokers = brokers;
-        this.abandoned = outcomes.stream().flatMap(each -> each.abandoned().stream()).toList();
-this.repeated = outcomes.stream().flatMap(each -> each.repeated().stream()).toList();
+        this.abandoned =
+                outcomes.stream().flatMap(each -> each.abandoned().stream()).toList();
+        this.repeated =
+                outcomes.stream().flatMap(each -> each.repeated().stream()).toList();
         this.survivors = workload.survivors(brokers);
     }
 
@@ -45,7 +47,7 @@ this.repeated = outcomes.stream().flatMap(each -> each.repeated().stream()).toLi
         List<Input> inputs =
                 sent.stream().filter(input -> input.sinks().contains(sink)).toList();
         dropNeededRepeats(answers);
-boolean hasLostInput = !survivors.containsAll(inputs);
+        boolean hasLostInput = !survivors.containsAll(inputs);
         Map<String, List<Long>> counts = new TreeMap<>();
         for (Input input : inputs) {
             List<Answer> own = answers.getOrDefault(input, new ArrayList<>());
@@ -79,16 +81,20 @@ boolean hasLostInput = !survivors.containsAll(inputs);
     }
 
     private void dropNeededRepeats(Map<Input, List<Answer>> answers) {
-Map<String, List<Answer>> byKey = new HashMap<>();
-answers.forEach((input, own) -> byKey.computeIfAbsent(input.key(), _ -> new ArrayList<>()).addAll(own));
-answers.forEach((input, own) -> {
-Answer last = own.getLast();
-own.removeIf(old -> !old.equals(last) && old.count() == last.count() && old.isAmong(repeated)
- && byKey.getOrDefault(input.key(), List.of()).stream().anyMatch(other -> other.offset() > old.offset() && other.count() < old.count()));
-});
-}
+        Map<String, List<Answer>> byKey = new HashMap<>();
+        answers.forEach((input, own) ->
+                byKey.computeIfAbsent(input.key(), _ -> new ArrayList<>()).addAll(own));
+        answers.forEach((input, own) -> {
+            Answer last = own.getLast();
+            own.removeIf(old -> !old.equals(last)
+                    && old.count() == last.count()
+                    && old.isAmong(repeated)
+                    && byKey.getOrDefault(input.key(), List.of()).stream()
+                            .anyMatch(other -> other.offset() > old.offset() && other.count() < old.count()));
+        });
+    }
 
-private Map<Input, List<Answer>> answersIn(String sink) {
+    private Map<Input, List<Answer>> answersIn(String sink) {
         Map<Input, List<Answer>> answers = new HashMap<>();
         for (SimPartition partition : brokers.partitions(sink)) {
             for (Stored record : partition.records()) {

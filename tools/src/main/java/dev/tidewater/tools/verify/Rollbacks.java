@@ -1,6 +1,5 @@
 package dev.tidewater.tools.verify;
 
-import java.util.stream.Stream;
 import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.log.Offsets;
@@ -10,6 +9,7 @@ import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 

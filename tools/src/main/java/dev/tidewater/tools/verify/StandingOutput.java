@@ -1,10 +1,10 @@
 package dev.tidewater.tools.verify;
 
-import java.util.NavigableMap;
 import dev.tidewater.api.Headers;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.tools.verify.Finding.Kind;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -46,9 +46,9 @@ final class StandingOutput implements BinOutput {
     private long matched;
     private long lastOrdinal = -1;
     private long lastRollbacksSince;
-private long highestOrdinal = -1;
+    private long highestOrdinal = -1;
     /// By offset, the ordinals that came behind a higher one, and that no lower one has followed.
-private final NavigableMap<Long, Long> late = new TreeMap<>();
+    private final NavigableMap<Long, Long> late = new TreeMap<>();
 
     StandingOutput(Partition sink, Rollbacks rollbacks) {
         this.sink = sink;
@@ -71,7 +71,7 @@ private final NavigableMap<Long, Long> late = new TreeMap<>();
         fault = fault == null ? faultInSending(record, since) : fault;
         if (fault == null) {
             noteOrder(record);
-lastOrdinal = record.ordinal();
+            lastOrdinal = record.ordinal();
             lastRollbacksSince = since;
             Slot slot = open.computeIfAbsent(record.ordinal(), _ -> new Slot());
             matched -= slot.isRight() ? 1 : 0;
@@ -83,20 +83,22 @@ lastOrdinal = record.ordinal();
     }
 
     private void noteOrder(Emission record) {
-highestOrdinal = Math.max(highestOrdinal, record.ordinal());
-if (record.ordinal() < highestOrdinal) {
-while (!late.isEmpty() && late.lastEntry().getValue() >= record.ordinal()) { late.pollLastEntry(); }
-late.put(record.offset(), record.ordinal());
-}
-}
+        highestOrdinal = Math.max(highestOrdinal, record.ordinal());
+        if (record.ordinal() < highestOrdinal) {
+            while (!late.isEmpty() && late.lastEntry().getValue() >= record.ordinal()) {
+                late.pollLastEntry();
+            }
+            late.put(record.offset(), record.ordinal());
+        }
+    }
 
     /// Whether an earlier output has come behind a record, which may then be sent again to keep the order.
-private boolean isOvertaken(Emission found) {
-Map.Entry<Long, Long> lowest = late.higherEntry(found.offset());
-return lowest != null && lowest.getValue() < found.ordinal();
-}
+    private boolean isOvertaken(Emission found) {
+        Map.Entry<Long, Long> lowest = late.higherEntry(found.offset());
+        return lowest != null && lowest.getValue() < found.ordinal();
+    }
 
-private @Nullable Fault faultInSending(Emission record, long since) {
+    private @Nullable Fault faultInSending(Emission record, long since) {
         Slot slot = open.get(record.ordinal());
         if (slot == null && record.ordinal() < expected) {
             return new Fault(Kind.DOUBLED, record, record + " has the ordinal of a record that stands");

@@ -54,7 +54,7 @@ class AfterLossTest {
 
     private long repeatedTo;
 
-@TempDir
+    @TempDir
     Path scratch;
 
     @BeforeEach
@@ -87,12 +87,14 @@ class AfterLossTest {
 
     @Test
     void soDoesOutputThatIsSentAgainBehindALaterRecord() throws InterruptedException {
-        assertThat(findings("d1 a0+", 1, 2)).isEmpty(); }
+        assertThat(findings("d1 a0+", 1, 2)).isEmpty();
+    }
 
-@Test
-void soDoesARepeatThatRestoresTheOrder() throws InterruptedException {
-repeatedTo = 1;
-assertThat(findings("d1 a0+ d1+", 1, 2)).isEmpty(); }
+    @Test
+    void soDoesARepeatThatRestoresTheOrder() throws InterruptedException {
+        repeatedTo = 1;
+        assertThat(findings("d1 a0+ d1+", 1, 2)).isEmpty();
+    }
 
     @ParameterizedTest
     @CsvSource(textBlock = """
@@ -174,7 +176,16 @@ assertThat(findings("d1 a0+ d1+", 1, 2)).isEmpty(); }
                 0,
                 List.of(loss),
                 null,
-                new Outcome(pointMs, listed, List.of(new Outcome.Sent(OUT, new Offsets(0, repeatedTo))), List.of(), List.of(), List.of(), List.of(), null, null));
+                new Outcome(
+                        pointMs,
+                        listed,
+                        List.of(new Outcome.Sent(OUT, new Offsets(0, repeatedTo))),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        null,
+                        null));
     }
 
     private void copy(char name, long offset, int rollback) {

@@ -53,8 +53,8 @@ final class Lookout {
     private final StoreHold hold;
     private final AddedLanes added;
     private final SinkPatrol patrol;
-private final Replacements replacements;
-private final Every turns;
+    private final Replacements replacements;
+    private final Every turns;
     /// The lanes in which nothing is decided, because they are halted or have not been looked at in this term.
     private final Set<Lane> held;
 
@@ -99,8 +99,8 @@ private final Every turns;
         this.lineage = new Lineage(context, logbook);
         this.added = new AddedLanes(context, lanes);
         this.patrol = new SinkPatrol(context.log(), layout);
-this.replacements = new Replacements(context, lanes, logbook);
-this.held = new LinkedHashSet<>(lanes);
+        this.replacements = new Replacements(context, lanes, logbook);
+        this.held = new LinkedHashSet<>(lanes);
         List<Sighting> expected = logbook.expected();
         expected.forEach(seen -> watches.of(seen.partition()).expect(seen));
         var _ = watches.ask(expected.stream().map(Sighting::partition).toList());
@@ -239,15 +239,16 @@ this.held = new LinkedHashSet<>(lanes);
                 points.advance();
                 lineage.review();
             }
-        if (hasTakenOver()) {
-replacements.advance(context.clock().nowMs());
-}
-if (hasTakenOver() && !context.ledger().state().hasStopped()) {
-patrol.advance(context.clock().nowMs());
-}
-} else { replacements.abandon();
-patrol.abandon();
-points.abandon();
+            if (hasTakenOver()) {
+                replacements.advance(context.clock().nowMs());
+            }
+            if (hasTakenOver() && !context.ledger().state().hasStopped()) {
+                patrol.advance(context.clock().nowMs());
+            }
+        } else {
+            replacements.abandon();
+            patrol.abandon();
+            points.abandon();
         }
         recording.removeIf(CompletableFuture::isDone);
         boolean worked = false;
@@ -430,8 +431,8 @@ points.abandon();
 
     void close() {
         patrol.abandon();
-replacements.close();
-hold.close();
+        replacements.close();
+        hold.close();
         pages.close();
         points.close();
         lineage.close();

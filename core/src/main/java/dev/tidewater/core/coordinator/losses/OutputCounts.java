@@ -1,9 +1,5 @@
 package dev.tidewater.core.coordinator.losses;
 
-import java.util.stream.IntStream;
-import java.util.function.Predicate;
-import java.util.HashMap;
-import java.util.Map;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.ledger.Mark;
@@ -16,7 +12,11 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /// Reads the [OutputCount]s from the lanes' marks.
@@ -38,27 +38,37 @@ final class OutputCounts {
             throw new RefusedException(
                     RefusedException.Kind.INVALID, "there are counts only once this release has accepted a loss");
         }
-        List<Lane> counted = lanes.stream().filter(lane -> isCounted(layout, lane)).toList();
-counted.forEach(lane -> demandCounts(layout, lane));
-return counted.stream().flatMap(lane -> of(layout, lane, logbook, each -> hasGapSince(each, logbook))).toList();
-}
+        List<Lane> counted =
+                lanes.stream().filter(lane -> isCounted(layout, lane)).toList();
+        counted.forEach(lane -> demandCounts(layout, lane));
+        return counted.stream()
+                .flatMap(lane -> of(layout, lane, logbook, each -> hasGapSince(each, logbook)))
+                .toList();
+    }
 
-static boolean isCounted(Layout layout, Lane lane) {
-return layout.stage(lane.id().stage()).kind() != Stage.Kind.BRIDGE;
-}
+    static boolean isCounted(Layout layout, Lane lane) {
+        return layout.stage(lane.id().stage()).kind() != Stage.Kind.BRIDGE;
+    }
 
     /// A lane that is too large for marks has its counts told again in each term.
-private static void demandCounts(Layout layout, Lane lane) {
-long untold = lane.ledger().all().stream().filter(bin -> lane.ledger().counts().place(bin) == null).count();
-if (untold > 0 && !Marks.fit(layout.stage(lane.id().stage()))) {
-throw new RefusedException(RefusedException.Kind.NOT_LEADER, "%d bins of lane %s have yet to tell the leader their counts; try again shortly".formatted(untold, lane.id()));
-}
-}
+    private static void demandCounts(Layout layout, Lane lane) {
+        long untold = lane.ledger().all().stream()
+                .filter(bin -> lane.ledger().counts().place(bin) == null)
+                .count();
+        if (untold > 0 && !Marks.fit(layout.stage(lane.id().stage()))) {
+            throw new RefusedException(
+                    RefusedException.Kind.NOT_LEADER,
+                    "%d bins of lane %s have yet to tell the leader their counts; try again shortly"
+                            .formatted(untold, lane.id()));
+        }
+    }
 
-private static boolean hasGapSince(Logbook.Replaced replaced, Logbook logbook) {
-return logbook.accepted().stream().filter(later -> later.number() > replaced.acceptance())
-.flatMap(later -> Stream.ofNullable(later.outcome())).anyMatch(outcome -> outcome.gaps().contains(replaced.sink()));
-}
+    private static boolean hasGapSince(Logbook.Replaced replaced, Logbook logbook) {
+        return logbook.accepted().stream()
+                .filter(later -> later.number() > replaced.acceptance())
+                .flatMap(later -> Stream.ofNullable(later.outcome()))
+                .anyMatch(outcome -> outcome.gaps().contains(replaced.sink()));
+    }
 
     /// Those of a layout that has been undone.
     static List<OutputCount> noneOf(Layout layout) {
@@ -75,7 +85,10 @@ return logbook.accepted().stream().filter(later -> later.number() > replaced.acc
                             stage.index(),
                             stage.binNumber(lane.index(), bin),
                             0,
-                            OutputCount.FOR_GOOD, 0, 0, List.of()));
+                            OutputCount.FOR_GOOD,
+                            0,
+                            0,
+                            List.of()));
                 }
             }
         }
@@ -92,28 +105,40 @@ return logbook.accepted().stream().filter(later -> later.number() > replaced.acc
                 .map(OutputCount::forGood);
     }
 
-
-private static Stream<OutputCount> of(Layout layout, Lane lane, Logbook logbook, Predicate<Logbook.Replaced> isNeeded) {
-List<Partition> sinks = layout.stage(lane.id().stage()).sinks(lane.id().index());
-return IntStream.range(0, sinks.size()).boxed().flatMap(sink -> {
-Map<Integer, List<OutputCount.Abandoned>> byBin = new HashMap<>();
-logbook.replacedIn(sinks.get(sink)).stream().filter(isNeeded).flatMap(each -> each.bins().stream())
-.filter(each -> each.stage() == lane.id().stage())
-.forEach(each -> byBin.computeIfAbsent(each.bin(), _ -> new ArrayList<>()).addAll(each.runs()));
-return of(layout, lane, sink).map(count -> count.without(byBin.getOrDefault(count.bin(), List.of())));
-});
-}
+    private static Stream<OutputCount> of(
+            Layout layout, Lane lane, Logbook logbook, Predicate<Logbook.Replaced> isNeeded) {
+        List<Partition> sinks = layout.stage(lane.id().stage()).sinks(lane.id().index());
+        return IntStream.range(0, sinks.size()).boxed().flatMap(sink -> {
+            Map<Integer, List<OutputCount.Abandoned>> byBin = new HashMap<>();
+            logbook.replacedIn(sinks.get(sink)).stream()
+                    .filter(isNeeded)
+                    .flatMap(each -> each.bins().stream())
+                    .filter(each -> each.stage() == lane.id().stage())
+                    .forEach(each -> byBin.computeIfAbsent(each.bin(), _ -> new ArrayList<>())
+                            .addAll(each.runs()));
+            return of(layout, lane, sink).map(count -> count.without(byBin.getOrDefault(count.bin(), List.of())));
+        });
+    }
 
     /// Those of one of a lane's sinks, as its ledger has them.
-static Stream<OutputCount> of(Layout layout, Lane lane, int sink) {
-Stage stage = layout.stage(lane.id().stage());
-Marks marks = lane.ledger().counts();
-Partition partition = stage.sinks(lane.id().index()).get(sink);
-OutputStart own = OutputStart.of(layout, lane.id(), lane.ledger(), sink);
-return IntStream.range(0, stage.binsPerLane()).mapToObj(bin -> {
-Mark.Place place = marks.place(bin);
-return new OutputCount(partition.topic(), partition.index(), own.incarnation(), stage.index(), stage.binNumber(lane.id().index(), bin),
-marks.records(bin, sink), place == null ? 0 : place.reachedMs(), own.offset(), own.timeMs(), List.of());
-});
-}
+    static Stream<OutputCount> of(Layout layout, Lane lane, int sink) {
+        Stage stage = layout.stage(lane.id().stage());
+        Marks marks = lane.ledger().counts();
+        Partition partition = stage.sinks(lane.id().index()).get(sink);
+        OutputStart own = OutputStart.of(layout, lane.id(), lane.ledger(), sink);
+        return IntStream.range(0, stage.binsPerLane()).mapToObj(bin -> {
+            Mark.Place place = marks.place(bin);
+            return new OutputCount(
+                    partition.topic(),
+                    partition.index(),
+                    own.incarnation(),
+                    stage.index(),
+                    stage.binNumber(lane.id().index(), bin),
+                    marks.records(bin, sink),
+                    place == null ? 0 : place.reachedMs(),
+                    own.offset(),
+                    own.timeMs(),
+                    List.of());
+        });
+    }
 }

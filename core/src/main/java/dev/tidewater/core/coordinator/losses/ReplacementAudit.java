@@ -1,11 +1,11 @@
 package dev.tidewater.core.coordinator.losses;
 
+import dev.tidewater.core.ledger.OutputStart;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Stretch;
-import dev.tidewater.core.ledger.OutputStart;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.logbook.OutputCount;
@@ -15,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /// Reads a sink's partition to find out which of the records that an acceptance has listed are abandoned.
@@ -40,7 +39,8 @@ final class ReplacementAudit {
         void abandon(long from, long to) {
             if (from < oldTo) {
                 boolean goesOn = !runs.isEmpty() && runs.getLast().toOrdinal() == from;
-                runs.add(new OutputCount.Abandoned(generation, goesOn ? runs.removeLast().fromOrdinal() : from, to));
+                runs.add(new OutputCount.Abandoned(
+                        generation, goesOn ? runs.removeLast().fromOrdinal() : from, to));
             }
         }
     }
@@ -59,7 +59,8 @@ final class ReplacementAudit {
         this.log = log;
         this.acceptance = acceptance;
         this.listed = listed;
-        generations.forEach((each, generation) -> tallies.put(new BinId(each.stage(), each.bin()), new Tally(each, generation)));
+        generations.forEach(
+                (each, generation) -> tallies.put(new BinId(each.stage(), each.bin()), new Tally(each, generation)));
         this.end = log.provenEnd(listed.sink());
     }
 
@@ -70,7 +71,9 @@ final class ReplacementAudit {
             return hasGivenUp;
         }
         long listedTo = Math.min(listed.offsets().to(), end.resultNow());
-if (stretch == null) { stretch = new Stretch(log, listed.sink(), new Offsets(Math.min(listed.offsets().from(), listedTo), listedTo));
+        if (stretch == null) {
+            stretch = new Stretch(
+                    log, listed.sink(), new Offsets(Math.min(listed.offsets().from(), listedTo), listedTo));
         }
         try {
             stretch.read(RECORDS_AT_ONCE, this::note);
@@ -108,10 +111,16 @@ if (stretch == null) { stretch = new Stretch(log, listed.sink(), new Offsets(Mat
     Logbook.@Nullable Replaced finish() {
         close();
         tallies.values().forEach(tally -> tally.abandon(tally.count.count(), tally.oldTo));
-        return hasGivenUp ? null : new Logbook.Replaced(acceptance, listed.sink(), tallies.values().stream()
-                .filter(tally -> !tally.runs.isEmpty())
-                .map(tally -> new Logbook.Replaced.OfBin(tally.count.stage(), tally.count.bin(), tally.runs))
-                .toList());
+        return hasGivenUp
+                ? null
+                : new Logbook.Replaced(
+                        acceptance,
+                        listed.sink(),
+                        tallies.values().stream()
+                                .filter(tally -> !tally.runs.isEmpty())
+                                .map(tally ->
+                                        new Logbook.Replaced.OfBin(tally.count.stage(), tally.count.bin(), tally.runs))
+                                .toList());
     }
 
     void close() {

@@ -57,8 +57,10 @@ final class Replacements {
     private Stream<Task> tasksOf(Logbook.Accepted accepted) {
         return Stream.ofNullable(accepted.outcome())
                 .flatMap(outcome -> outcome.abandoned().stream())
-                .filter(sent -> !context.layout().graph().wiring().compacts(sent.sink().topic()))
-                .filter(sent -> logbook.replacedIn(sent.sink()).stream().noneMatch(each -> each.acceptance() == accepted.number()))
+                .filter(sent ->
+                        !context.layout().graph().wiring().compacts(sent.sink().topic()))
+                .filter(sent -> logbook.replacedIn(sent.sink()).stream()
+                        .noneMatch(each -> each.acceptance() == accepted.number()))
                 .map(sent -> new Task(accepted.number(), sent));
     }
 
@@ -69,7 +71,10 @@ final class Replacements {
                     .filter(rollback -> rollback.number() == task.acceptance())
                     .mapToInt(Rollback::generation)
                     .reduce(0, Math::max);
-            int sink = context.layout().stage(lane.id().stage()).sinks(lane.id().index()).indexOf(task.listed().sink());
+            int sink = context.layout()
+                    .stage(lane.id().stage())
+                    .sinks(lane.id().index())
+                    .indexOf(task.listed().sink());
             if (sink >= 0 && OutputCounts.isCounted(context.layout(), lane)) {
                 OutputCounts.of(context.layout(), lane, sink).forEach(count -> generations.put(count, generation));
             }

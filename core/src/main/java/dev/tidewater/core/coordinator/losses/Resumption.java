@@ -57,7 +57,7 @@ final class Resumption {
     private final long presentMs;
     private final List<Outcome.Sent> abandoned = new ArrayList<>();
     private final List<Outcome.Sent> repeated = new ArrayList<>();
-private final Set<Partition> gaps = new LinkedHashSet<>();
+    private final Set<Partition> gaps = new LinkedHashSet<>();
     private final Set<Partition> expired = new LinkedHashSet<>();
     private final List<Start> starts;
     private final Outcome outcome;
@@ -262,9 +262,9 @@ private final Set<Partition> gaps = new LinkedHashSet<>();
             abandoned.add(new Outcome.Sent(sink, new Offsets(listedFrom, end)));
         }
         if (comparedFrom < end && (damage.hasGoneBack(sink) || stillDoubtedFrom < end)) {
-repeated.add(new Outcome.Sent(sink, new Offsets(comparedFrom, end)));
-}
-return comparedFrom;
+            repeated.add(new Outcome.Sent(sink, new Offsets(comparedFrom, end)));
+        }
+        return comparedFrom;
     }
 
     private boolean mayChange(Stage stage) {
@@ -319,15 +319,18 @@ return comparedFrom;
                 (one, other) -> one.offsets().from() <= other.offsets().from() ? one : other));
         return widest.values().stream()
                 .map(sent -> new Outcome.Sent(sent.sink(), remains.withoutMarkers(sent)))
-                .filter(sent -> sent.offsets().count() > 0).toList();
-}
+                .filter(sent -> sent.offsets().count() > 0)
+                .toList();
+    }
 
-private Outcome outcomeOf(boolean isCertain) {
+    private Outcome outcomeOf(boolean isCertain) {
         RestorePoint point = point();
         Logbook.Undone undone = logbook.undone();
         return new Outcome(
                 point == null ? null : point.takenMs(),
-                isCertain ? recordsAmong(abandoned) : List.of(), isCertain ? recordsAmong(repeated) : List.of(), List.copyOf(gaps),
+                isCertain ? recordsAmong(abandoned) : List.of(),
+                isCertain ? recordsAmong(repeated) : List.of(),
+                List.copyOf(gaps),
                 List.copyOf(expired),
                 basis.givenUp(),
                 basis.unreplaced(),

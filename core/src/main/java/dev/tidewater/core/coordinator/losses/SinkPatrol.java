@@ -1,7 +1,5 @@
 package dev.tidewater.core.coordinator.losses;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import dev.tidewater.core.coordinator.runtime.Every;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogGapException;
@@ -11,7 +9,9 @@ import dev.tidewater.core.log.Stretch;
 import dev.tidewater.core.model.Layout;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /// Reads the sinks over and over at a slow pace, so that the leader's log meets the holes in them.
@@ -63,8 +63,9 @@ final class SinkPatrol {
     }
 
     /// Ends the passes under way, whose offsets a loss may have outdated.
-void abandon() { walks.forEach(Walk::close);
-walks.clear();
+    void abandon() {
+        walks.forEach(Walk::close);
+        walks.clear();
     }
 
     /// One pass over a partition. Its first stretch finds out how much has been trimmed.
@@ -97,7 +98,8 @@ walks.clear();
                 long index = Long.reverse(step++) >>> (Long.SIZE - Long.numberOfTrailingZeros(steps()));
                 long first = from + index * STRETCH_OFFSETS;
                 if (first < end.resultNow()) {
-                    stretch = new Stretch(log, sink, new Offsets(first, Math.min(first + STRETCH_OFFSETS, end.resultNow())));
+                    stretch = new Stretch(
+                            log, sink, new Offsets(first, Math.min(first + STRETCH_OFFSETS, end.resultNow())));
                 }
             }
         }

@@ -1,11 +1,11 @@
 package dev.tidewater.core.worker.output;
 
-import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.bin.Output;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.OutputStart;
 import dev.tidewater.core.ledger.Rollback;
+import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.Log;
@@ -131,15 +131,25 @@ public final class Outlet {
                             .wiring()
                             .compacts(stage.sinks(lane.index()).get(sink).topic())) {
                 OutputStart own = OutputStart.of(layout, lane, ledger, sink);
-                inDoubt.put(sink, new OutputInDoubt(log, stage, lane.index(), sink, own, rollback, bin -> begunIn(ledger, bin), this::sendNow));
+                inDoubt.put(
+                        sink,
+                        new OutputInDoubt(
+                                log,
+                                stage,
+                                lane.index(),
+                                sink,
+                                own,
+                                rollback,
+                                bin -> begunIn(ledger, bin),
+                                this::sendNow));
             }
         }
     }
 
     private static int begunIn(LaneLedger ledger, int bin) {
- Tenure head = ledger.status(bin).head();
- return head != null && ledger.hasCut(bin) ? head.generation() : 0;
-}
+        Tenure head = ledger.status(bin).head();
+        return head != null && ledger.hasCut(bin) ? head.generation() : 0;
+    }
 
     /// That of the rollback which its output follows, or 0.
     public int rollbackNumber() {

@@ -1,21 +1,21 @@
 package dev.tidewater.core.worker.output;
 
-import dev.tidewater.core.wire.OutputPosition;
-import dev.tidewater.core.log.LogRecord;
-import java.util.function.IntUnaryOperator;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.bin.Output;
 import dev.tidewater.core.ledger.OutputStart;
 import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogGapException;
+import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.ByteReader;
+import dev.tidewater.core.wire.OutputPosition;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.function.IntUnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,22 +50,31 @@ final class OutputInDoubt implements AutoCloseable {
     private final BitSet logged = new BitSet();
 
     /// @param begun gives the generation of a bin's tenure that has begun, or 0
-    OutputInDoubt(Log log, Stage stage, int lane, int channel, OutputStart own, Rollback rollback, IntUnaryOperator begun, Sender sender) {
+    OutputInDoubt(
+            Log log,
+            Stage stage,
+            int lane,
+            int channel,
+            OutputStart own,
+            Rollback rollback,
+            IntUnaryOperator begun,
+            Sender sender) {
         this.sink = stage.sinks(lane).get(channel);
         this.firstBinNumber = stage.binNumber(lane, 0);
         this.throughMs = rollback.doubtedThroughMs();
         this.prints =
                 new SinkPrints(log, sink, stage.index(), own, rollback.doubted().get(channel));
-        this.resent = new ResentKeys(log, sink, rollback.doubted().get(channel).to(), this::binOf, stage.binsPerLane(), begun);
-this.sender = sender;
+        this.resent = new ResentKeys(
+                log, sink, rollback.doubted().get(channel).to(), this::binOf, stage.binsPerLane(), begun);
+        this.sender = sender;
     }
 
     private int binOf(LogRecord record) {
-OutputPosition at = prints.positionOf(record);
-return at == null ? -1 : at.bin() - firstBinNumber;
-}
+        OutputPosition at = prints.positionOf(record);
+        return at == null ? -1 : at.bin() - firstBinNumber;
+    }
 
-void offer(int bin, int generation, Output output) {
+    void offer(int bin, int generation, Output output) {
         if (isWaiting() || !settle(bin, generation, output)) {
             waiting.add(new Unsent(bin, generation, copyOf(output)));
         }
@@ -85,14 +94,14 @@ void offer(int bin, int generation, Output output) {
                     generation);
         }
         boolean isThere = match == SinkPrints.Match.EQUAL && !resent.mayHold(bin, output.key);
-if (match == SinkPrints.Match.UNREAD || (isThere && !resent.catchUp(bin, generation))) {
- return false;
-}
-if (!isThere) {
- resent.add(bin, output.key);
- sender.send(bin, generation, output);
-}
-return true;
+        if (match == SinkPrints.Match.UNREAD || (isThere && !resent.catchUp(bin, generation))) {
+            return false;
+        }
+        if (!isThere) {
+            resent.add(bin, output.key);
+            sender.send(bin, generation, output);
+        }
+        return true;
     }
 
     private static Output copyOf(Output output) {
@@ -146,6 +155,6 @@ return true;
     @Override
     public void close() {
         prints.close();
-resent.close();
+        resent.close();
     }
 }

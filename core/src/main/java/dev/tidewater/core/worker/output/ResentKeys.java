@@ -1,7 +1,5 @@
 package dev.tidewater.core.worker.output;
 
-import java.util.function.ToIntFunction;
-import java.util.BitSet;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Offsets;
@@ -9,9 +7,10 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.log.Stretch;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
-import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /// The keys for which a lane has sent output to a sink since a rollback. It reads what earlier owners have sent.
@@ -21,7 +20,7 @@ final class ResentKeys implements AutoCloseable {
     private final ToIntFunction<LogRecord> binOf;
     private final IntUnaryOperator begun;
     private final KeyFilter keys = new KeyFilter();
-private final BitSet senders = new BitSet();
+    private final BitSet senders = new BitSet();
     /// By bin, the generation that had begun when it last asked for the sink's end.
     private final int[] generations;
 
@@ -66,7 +65,8 @@ private final BitSet senders = new BitSet();
         }
         boolean worked = reading.read(limit, record -> {
             int bin = binOf.applyAsInt(record);
-if (bin >= 0 && bin < generations.length) { add(bin, record.key());
+            if (bin >= 0 && bin < generations.length) {
+                add(bin, record.key());
             }
         });
         if (reading.isDone()) {
@@ -76,11 +76,13 @@ if (bin >= 0 && bin < generations.length) { add(bin, record.key());
         return worked;
     }
 
-    void add(int bin, Slice key) { senders.set(bin);
+    void add(int bin, Slice key) {
+        senders.set(bin);
         keys.add(key);
     }
 
-    boolean mayHold(int bin, Slice key) { return senders.get(bin) && keys.mayHold(key);
+    boolean mayHold(int bin, Slice key) {
+        return senders.get(bin) && keys.mayHold(key);
     }
 
     @Override

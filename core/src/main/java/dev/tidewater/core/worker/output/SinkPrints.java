@@ -1,6 +1,5 @@
 package dev.tidewater.core.worker.output;
 
-import dev.tidewater.core.log.Stretch;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Headers;
@@ -8,12 +7,11 @@ import dev.tidewater.api.graph.Outgoing;
 import dev.tidewater.core.bin.Output;
 import dev.tidewater.core.ledger.OutputStart;
 import dev.tidewater.core.log.Log;
-import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.log.TrimmedException;
+import dev.tidewater.core.log.Stretch;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.wire.ByteReader;
 import dev.tidewater.core.wire.OutputPosition;
@@ -116,11 +114,14 @@ final class SinkPrints implements AutoCloseable {
             if (last.isPresent()) {
                 byte[] headers = output.hasHeaders() ? output.note.toArray() : new byte[0];
                 if (last.getAsLong() != print(output.key, output.value, headers, output.timeMs)) {
- return Match.OTHER;
- }
- boolean isOvertaken = late.mayHold(output.key) && (chunk.hasLowerBehind(bin, output.ordinal)
-   || newestFirst.stream().anyMatch(other -> other.chunk() > span.chunk() && other.firstOrdinal() < output.ordinal));
- return isOvertaken ? Match.OVERTAKEN : Match.EQUAL;
+                    return Match.OTHER;
+                }
+                boolean isOvertaken = late.mayHold(output.key)
+                        && (chunk.hasLowerBehind(bin, output.ordinal)
+                                || newestFirst.stream()
+                                        .anyMatch(other ->
+                                                other.chunk() > span.chunk() && other.firstOrdinal() < output.ordinal));
+                return isOvertaken ? Match.OVERTAKEN : Match.EQUAL;
             }
         }
         return Match.NONE;
@@ -148,7 +149,8 @@ final class SinkPrints implements AutoCloseable {
     }
 
     /// Null unless the record is the lane's own output.
-    @Nullable OutputPosition positionOf(LogRecord record) {
+    @Nullable
+    OutputPosition positionOf(LogRecord record) {
         OutputPosition at = OutputPosition.of(record);
         return at != null && at.stage() == stage && own.includes(record.offset(), at) ? at : null;
     }

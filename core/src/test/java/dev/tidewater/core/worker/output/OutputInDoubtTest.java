@@ -31,16 +31,16 @@ class OutputInDoubtTest {
     private final MemoryLog log = new MemoryLog(new MemoryLog.Topics(), 1, new WorkerRig.Time());
     private final Appender sink = log.appender(new Partition("out", 0));
     private final List<String> sent = new ArrayList<>();
- private long keys = Long.MAX_VALUE;
+    private long keys = Long.MAX_VALUE;
 
- @Test
- void behindAGapItRepeatsOnlyTheKeysThatTheGapHad() {
- keys = 2;
- LongStream.of(0, 1, 3, 4, 5).forEach(ordinal -> store(0, ordinal));
- OutputInDoubt doubt = doubtAll();
- LongStream.range(0, 6).forEach(ordinal -> replay(doubt, 0, ordinal, ordinal + 1));
- assertThat(sent).containsExactly("0/2", "0/4");
- }
+    @Test
+    void behindAGapItRepeatsOnlyTheKeysThatTheGapHad() {
+        keys = 2;
+        LongStream.of(0, 1, 3, 4, 5).forEach(ordinal -> store(0, ordinal));
+        OutputInDoubt doubt = doubtAll();
+        LongStream.range(0, 6).forEach(ordinal -> replay(doubt, 0, ordinal, ordinal + 1));
+        assertThat(sent).containsExactly("0/2", "0/4");
+    }
 
     @Test
     void itFillsAGapAndRepeatsNothing() {
@@ -145,7 +145,9 @@ class OutputInDoubtTest {
     private void store(int bin, long ordinal, long value) {
         ByteWriter position = new ByteWriter();
         OutputPosition.write(position, 0, STAGE.binNumber(0, bin), 1, ordinal, TIME_MS, (int) ordinal + 1);
-        sink.append(output(bin, ordinal, value).key, output(bin, ordinal, value).value,
+        sink.append(
+                output(bin, ordinal, value).key,
+                output(bin, ordinal, value).value,
                 new Header(OutputPosition.HEADER, Slice.of(position.toArray())));
     }
 
@@ -166,8 +168,12 @@ class OutputInDoubtTest {
         }
     }
 
-    private Output output(int bin, long ordinal, long value) { Output output = new Output();
-ByteWriter key = new ByteWriter(); key.putInt(bin); key.putLong(ordinal % keys); output.key.set(key);
+    private Output output(int bin, long ordinal, long value) {
+        Output output = new Output();
+        ByteWriter key = new ByteWriter();
+        key.putInt(bin);
+        key.putLong(ordinal % keys);
+        output.key.set(key);
         output.ordinal = ordinal;
         ByteWriter bytes = new ByteWriter();
         bytes.putLong(value);

@@ -100,10 +100,17 @@ class SmallHistoriesTest {
                         .values())
                 .as("what stands after %s", damaged)
                 .containsExactlyElementsOf(due.stream().map(Answer::value).toList());
-        List<Integer> ordinals = join(damaged.sink(), sent).stream().map(Answer::ordinal).toList();
-assertThat(due.stream().map(answer -> ordinals.lastIndexOf(answer.ordinal()))).as("the order after %s", damaged).isSorted();
-assertThat(sent).as("the repeats that the order does not need after %s", damaged).noneMatch(answer -> answer.value().equals(lastOfEachOrdinal(damaged.sink()).get(answer.ordinal()))
- && ordinals.subList(0, damaged.sink().size()).lastIndexOf(answer.ordinal()) > ordinals.lastIndexOf(answer.ordinal() - 1));
+        List<Integer> ordinals =
+                join(damaged.sink(), sent).stream().map(Answer::ordinal).toList();
+        assertThat(due.stream().map(answer -> ordinals.lastIndexOf(answer.ordinal())))
+                .as("the order after %s", damaged)
+                .isSorted();
+        assertThat(sent)
+                .as("the repeats that the order does not need after %s", damaged)
+                .noneMatch(answer ->
+                        answer.value().equals(lastOfEachOrdinal(damaged.sink()).get(answer.ordinal()))
+                                && ordinals.subList(0, damaged.sink().size()).lastIndexOf(answer.ordinal())
+                                        > ordinals.lastIndexOf(answer.ordinal() - 1));
         List<History> all = new ArrayList<>();
         for (int settled = 0; settled <= due.size(); settled++) {
             List<Answer> early =
