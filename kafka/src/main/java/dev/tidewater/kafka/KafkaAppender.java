@@ -1,5 +1,7 @@
 package dev.tidewater.kafka;
 
+import dev.tidewater.core.log.Landmark;
+import java.util.Optional;
 import static dev.tidewater.kafka.LoopTime.MS;
 import static java.util.Objects.requireNonNull;
 
@@ -89,7 +91,10 @@ final class KafkaAppender implements Appender {
     }
 
     @Override
-    public long acknowledged() {
+    public Optional<Landmark> landmark() { return producer.sent.last(route); }
+
+@Override
+public long acknowledged() {
         return acknowledged;
     }
 

@@ -1,5 +1,6 @@
 package dev.tidewater.kafka;
 
+import java.util.Optional;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Landmarks;
 import dev.tidewater.core.log.Sighting;
@@ -49,7 +50,9 @@ final class SentWatch {
         }
     }
 
-    void step() {
+    Optional<Landmark> last(Route route) { return Optional.ofNullable(latest.get(route)).map(Sent::landmark); }
+
+void step() {
         if (time.nowNs() - lookedNs >= LOOK_NS) {
             look();
         }

@@ -88,7 +88,7 @@ public final class TopicTrimmer {
         set(topic, TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG, lag.toMillis());
     }
 
-    private void set(String topic, String setting, long value) {
+    void set(String topic, String setting, long value) {
         Map<ConfigResource, Collection<AlterConfigOp>> change = Map.of(
                 new ConfigResource(ConfigResource.Type.TOPIC, topic),
                 List.of(new AlterConfigOp(new ConfigEntry(setting, Long.toString(value)), AlterConfigOp.OpType.SET)));

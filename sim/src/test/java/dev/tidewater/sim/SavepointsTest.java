@@ -236,4 +236,34 @@ class SavepointsTest {
                     .isLessThan(scene.world.scheduler().wallMs() + 11_000);
         }
     }
+
+    /// The logbook has no landmark of the last record, and every process that saw it has ended.
+    @ParameterizedTest
+    @ValueSource(strings = {"in", "out"})
+    void aSavepointFailsIfABridgedTopicOrASinkHasLostItsLastRecord(String topic) {
+        try (Scene scene = started(Scene.bridged(Setup.standard(2, 2)))) {
+            SimPartition victim = topic.equals("in") ? scene.source : scene.sink;
+            scene.send("key", "a");
+            scene.pass(10);
+            var logbook = scene.world.logbook().entries();
+            long end = victim.end();
+            scene.send("key", "lost");
+            scene.pass(1);
+            ask(scene, "final", true, 0);
+            var savepoints = scene.leader().savepoints();
+            scene.await(() -> savepoints.view().binsToCopy() > 0 && savepoints.view().binsToCut() == 0);
+
+            scene.cluster.nodes().forEach(Node::kill);
+            scene.pass(1);
+            scene.world.logbook().putBack(logbook);
+            scene.world.brokers().goBack(victim, end);
+            scene.send("key", "new");
+            scene.cluster.nodes().forEach(Node::start);
+
+            assertThat(await(scene, State::isOver).reason()).startsWith(topic + "-0 has lost records");
+scene.pass(5);
+scene.acceptLosses();
+assertThat(scene.output()).containsExactly("a 1", "lost 2", topic.equals("in") ? "new 2" : "new 3");
+        }
+    }
 }

@@ -531,7 +531,7 @@ public final class LaneLedger {
                 .flatMapToInt(part -> part.bins().stream()
                         .filter(bin -> decides(part.generation(), bin)
                                 && (!hasFiles || status(bin).keeps(part.base())))));
-        return changeSaving(saved.order(), now -> now.saved(saved.checkpoint(), valid, saved.place()));
+        return changeSaving(saved.order(), now -> now.saved(saved.checkpoint(), valid, saved.place(), saved.sent()));
     }
 
     private Verdict changeSaving(long order, UnaryOperator<Saving> change) {

@@ -1,5 +1,7 @@
 package dev.tidewater.core.ledger;
 
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
@@ -220,8 +222,11 @@ public sealed interface LedgerRecord {
     /// A checkpoint holds the bins of its parts as they were at an order's time, and all their output before that time
     /// is acknowledged. It counts like a [Published], but does not become current.
     /// For a pause there is no checkpoint, and the sequence number is 0.
-    record Saved(long order, CheckpointId checkpoint, LanePlace place, List<Part> parts)
-            implements LedgerRecord, Versioned {
+    ///
+    /// @param sent for a final savepoint, the last batch that the writer has had acknowledged in each sink
+record Saved(long order, CheckpointId checkpoint, LanePlace place, List<Part> parts, @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<Sighting> sent) implements LedgerRecord, Versioned {
+public Saved with(List<Sighting> lastSent) { return new Saved(order, checkpoint, place, parts, lastSent); }
+
         @Override
         public int format() {
             return Formats.FIFTH;

@@ -1,5 +1,9 @@
 package dev.tidewater.core.ledger;
 
+import dev.tidewater.core.log.Sighting;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.savepoint.LanePlace;
 import dev.tidewater.core.savepoint.SaveOrder;
@@ -27,7 +31,12 @@ public record Saving(
         LedgerRecord.@Nullable Unsaved failure) {
 
     /// A checkpoint, with the bins for which it counts.
-    public record Stored(CheckpointId checkpoint, BinSet bins) {}
+    ///
+    /// @param sent as in [LedgerRecord.Saved]
+public record Stored(CheckpointId checkpoint, BinSet bins, @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<Sighting> sent) {}
+
+    /// The landmarks of the saved bins' last output.
+public Stream<Sighting> sent() { return stored.stream().flatMap(each -> each.sent().stream()); }
 
     static Saving begin(SaveOrder order, BinSet all, @Nullable Saving before) {
         boolean isRepeat = before != null && before.order.stops() && before.order.timeMs() == order.timeMs();
@@ -39,7 +48,7 @@ public record Saving(
         return failure == null && unsaved.contains(bin);
     }
 
-    Saving saved(CheckpointId checkpoint, BinSet bins, LanePlace at) {
+    Saving saved(CheckpointId checkpoint, BinSet bins, LanePlace at, List<Sighting> lastSent) {
         BinSet news = bins.intersect(unsaved);
         return news.isEmpty()
                 ? this
@@ -48,7 +57,7 @@ public record Saving(
                         isRepeat,
                         unsaved.minus(news),
                         unexported,
-                        plus(stored, new Stored(checkpoint, news)),
+                        plus(stored, new Stored(checkpoint, news, lastSent.stream().filter(each -> sent().noneMatch(each::equals)).toList())),
                         at,
                         shares,
                         failure);
@@ -99,7 +108,7 @@ public record Saving(
     /// The checkpoints that are still needed, with the bins that have yet to be exported from them.
     public List<Stored> toExport() {
         return stored.stream()
-                .map(each -> new Stored(each.checkpoint(), each.bins().intersect(unexported)))
+                .map(each -> new Stored(each.checkpoint(), each.bins().intersect(unexported), each.sent()))
                 .filter(each ->
                         failure == null && !order.pauses() && !each.bins().isEmpty())
                 .toList();

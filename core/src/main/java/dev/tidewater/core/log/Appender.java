@@ -1,5 +1,6 @@
 package dev.tidewater.core.log;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -16,6 +17,9 @@ public interface Appender {
 
     /// How many of them the log has acknowledged.
     long acknowledged();
+
+    /// The last batch that the log has acknowledged, if its place is known.
+default Optional<Landmark> landmark() { return Optional.empty(); }
 
     /// The size of the records not yet acknowledged.
     long backlogBytes();

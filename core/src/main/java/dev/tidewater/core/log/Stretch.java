@@ -6,17 +6,19 @@ import java.util.function.Consumer;
 public final class Stretch implements AutoCloseable {
     private final Log log;
     private final Partition partition;
-    private final long to;
+    private final Log.Isolation isolation;
+private final long to;
     private long from;
     private LogReader reader;
     private boolean isDone;
 
-    public Stretch(Log log, Partition partition, Offsets offsets) {
-        this.log = log;
+    public Stretch(Log log, Partition partition, Offsets offsets) { this(log, partition, offsets, Log.Isolation.REPLICATED); }
+
+public Stretch(Log log, Partition partition, Offsets offsets, Log.Isolation isolation) { this.isolation = isolation; this.log = log;
         this.partition = partition;
         this.from = offsets.from();
         this.to = offsets.to();
-        this.reader = log.read(partition, offsets.from(), Log.Isolation.REPLICATED);
+        this.reader = log.read(partition, offsets.from(), isolation);
     }
 
     /// Shows up to so many more records, and returns whether it got anywhere.
@@ -38,7 +40,7 @@ public final class Stretch implements AutoCloseable {
         } catch (TrimmedException e) {
             reader.close();
             from = e.start();
-            reader = log.read(partition, from, Log.Isolation.REPLICATED);
+            reader = log.read(partition, from, isolation);
         }
         return true;
     }

@@ -1,5 +1,6 @@
 package dev.tidewater.node.job;
 
+import dev.tidewater.core.model.Topic;
 import dev.tidewater.api.graph.Bridging;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.JobEnvironment;
@@ -119,7 +120,7 @@ public final class JobCreation {
         RestoreParts.demandNone(store);
 
         Fencing fencing = testFence(config, graph.name(), progress);
-        Map<String, TopicIdentity> created = createTopics(config, layout, topics, progress);
+        Map<String, TopicIdentity> created = createTopics(config, layout, List.of(), topics, progress);
         return new JobRecord(
                 JobRecord.VERSION,
                 UUID.randomUUID().toString(),
@@ -159,12 +160,13 @@ public final class JobCreation {
     }
 
     static Map<String, TopicIdentity> createTopics(
-            Config config, Layout layout, Topics topics, Consumer<String> progress) {
+            Config config, Layout layout, List<Topic> taken, Topics topics, Consumer<String> progress) {
         progress.accept("Creating the topics of %s: %s, %s"
                 .formatted(layout.graph().name(), layout.spec(), Values.word(durability(config))));
         Map<String, TopicIdentity> created = new TopicSetup(topics).create(layout, durability(config));
         SourceLimits.raise(topics, layout);
-        return created;
+TopicClaims.label(topics, layout, layout.topics(), taken);
+return created;
     }
 
     private static boolean hasRun(Topics topics, Layout layout) {

@@ -85,7 +85,8 @@ public final class JobDeletion {
             if (files != null && isOwn) {
                 empty(files);
             }
-            new TopicSetup(kafka).delete(topics.subList(0, topics.size() - 1));
+            TopicClaims.unlabel(kafka, layout);
+new TopicSetup(kafka).delete(topics.subList(0, topics.size() - 1));
             new TopicSetup(kafka).delete(List.of(topics.getLast()));
             if (files != null) {
                 files.removeIfEmpty();

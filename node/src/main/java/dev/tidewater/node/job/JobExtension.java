@@ -48,7 +48,8 @@ public final class JobExtension {
                     "Creating the topics " + added.stream().map(Topic::name).toList());
             TopicSetup setup = new TopicSetup(topics);
             setup.create(added, job.durability());
-            setup.grow(own);
+            TopicClaims.label(topics, whole, added, List.of());
+setup.grow(own);
             SourceLimits.raise(topics, whole);
             Map<String, TopicIdentity> identities = setup.check(whole, job.durability());
             JobRecord amended = job.amend(

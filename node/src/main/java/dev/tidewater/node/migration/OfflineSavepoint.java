@@ -91,7 +91,7 @@ public final class OfflineSavepoint {
                 throw new UserError("An upgrade has begun in only some of the job's lanes." + ADVICE);
             }
             SavedJob saved = cut.export(url, ledgerEnd, task -> export(new PatientStore(store), task, target));
-            LandmarkSurvey survey = new LandmarkSurvey(log, layout, saved, logbook.expected());
+            LandmarkSurvey survey = new LandmarkSurvey(log, layout, saved, logbook.expected(), logbook.acceptances());
             log.await("the last records of the job's topics", CleanStop.PATIENCE, () -> survey.advance() != null);
             LandmarkSurvey.Result found = requireNonNull(survey.advance());
             if (found.flaw() != null) {

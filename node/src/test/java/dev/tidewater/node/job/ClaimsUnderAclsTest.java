@@ -1,5 +1,7 @@
 package dev.tidewater.node.job;
 
+import dev.tidewater.node.config.Config;
+import dev.tidewater.kafka.SinkLabels;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -70,9 +72,17 @@ class ClaimsUnderAclsTest {
                             .containsAll(rights));
         }
         assertThat(refusalOf(Secured.ADMIN, new Copying("first", "out"))).isNull();
-    }
+try (Topics kafka = Topics.open(as(Secured.ADMIN))) {
+var _ = JobCreation.createTopics(Config.empty(), layoutOf(new Copying("first", "out")), List.of(), kafka, _ -> {});
+Waits.until(Duration.ofMinutes(2), Duration.ofMillis(50), () -> new SinkLabels(kafka, "blind").isAnothers("out"));
+}
+}
 
-    @AfterAll
+private static Layout layoutOf(Job job) {
+return new Layout(Flow.graphOf(job, Map.of()), new JobSpec(1, 1, 1, 1, "secret", Map.of()));
+}
+
+@AfterAll
     static void stop() {
         brokers.close();
     }
@@ -83,15 +93,19 @@ class ClaimsUnderAclsTest {
     }
 
     @Test
-    @KnownBug(id = "wire-14", failsWith = "the refusal of a shared sink")
+    
     void aJobThatCannotSeeAnotherIsStillKeptOffItsSink() {
         assertThat(refusalOf("blind", new Copying("blind", "out")))
                 .as("the refusal of a shared sink")
-                .isNotNull();
-    }
+                .hasMessageContaining("is the sink of another job"); }
+
+@Test
+void aJobsOwnLabelDoesNotKeepItFromBeingCreatedAgain() {
+assertThat(refusalOf(Secured.ADMIN, new Copying("first", "out"))).isNull();
+}
 
     private static Throwable refusalOf(String user, Job job) {
-        Layout layout = new Layout(Flow.graphOf(job, Map.of()), new JobSpec(1, 1, 1, 1, "secret", Map.of()));
+        Layout layout = layoutOf(job);
         try (Topics kafka = Topics.open(as(user))) {
             return catchThrowable(() -> TopicClaims.checkFree(kafka, layout, List.of()));
         }

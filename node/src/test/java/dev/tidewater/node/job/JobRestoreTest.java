@@ -633,7 +633,7 @@ class JobRestoreTest {
         JobCode code = JobCode.load(config);
         Layout layout = new Layout(code.graph(job.params()), job.spec());
         try (KafkaLog log = openLog()) {
-            LandmarkSurvey survey = new LandmarkSurvey(log, layout, saved, List.of());
+            LandmarkSurvey survey = new LandmarkSurvey(log, layout, saved, List.of(), 0);
             log.await("landmarks", CleanStop.PATIENCE, () -> survey.advance() != null);
             new SavepointSeal(
                             kafka,

@@ -1,5 +1,7 @@
 package dev.tidewater.sim.log;
 
+import dev.tidewater.core.log.Landmark;
+import java.util.Optional;
 import static dev.tidewater.sim.world.Scheduler.MS;
 import static dev.tidewater.sim.world.Scheduler.US;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -29,6 +31,7 @@ final class SimAppender implements Appender {
     private final SimPartition partition;
     private final Queue<Payload> unacknowledged = new ArrayDeque<>();
     private long acknowledged;
+private @Nullable Landmark last;
     private long backlogBytes;
     private long waitingSinceNs = SimLog.NOT_WAITING;
 
@@ -127,12 +130,14 @@ final class SimAppender implements Appender {
             if (mayRepeat) {
                 partition.forgetBatches(log.producerId());
             }
-            boolean accepted = partition.append(log.producerId(), sequence, batch);
-            log.reply(partition, retry, accepted ? () -> onAcknowledged(batch) : this::onFenced);
+            long before = partition.end();
+boolean accepted = partition.append(log.producerId(), sequence, batch);
+            Landmark landed = partition.end() > before ? partition.landmarkAt(partition.end() - 1) : last;
+log.reply(partition, retry, accepted ? () -> onAcknowledged(batch, landed) : this::onFenced);
         });
     }
 
-    private void onAcknowledged(List<Payload> batch) {
+    private void onAcknowledged(List<Payload> batch, @Nullable Landmark landed) { last = landed;
         if (lease != null) {
             lease.onAccepted();
         }
@@ -161,7 +166,10 @@ final class SimAppender implements Appender {
     }
 
     @Override
-    public long acknowledged() {
+    public Optional<Landmark> landmark() { return Optional.ofNullable(last); }
+
+@Override
+public long acknowledged() {
         return acknowledged;
     }
 

@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.losses;
 
+import dev.tidewater.core.wire.RecordPrint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.core.ledger.Rewinds;
@@ -21,41 +22,18 @@ import org.jspecify.annotations.Nullable;
 final class FirstRecord {
     private static final byte[] ORIGIN_HEADER = Origin.HEADER.getBytes(UTF_8);
 
-    /// @param print a hash of its key and value, or 0 if it has no key
-    /// @param valuePrint a hash of its value alone, or 0 for a copy without a key
     /// @param originOffset that of its original if it is a copy, or else -1
-    record Found(long offset, long stampMs, int print, int valuePrint, long originOffset) {
+record Found(long offset, long stampMs, RecordPrint print, long originOffset) {
         /// No record, but the place where the search ended.
-        static Found at(long offset) {
-            return new Found(offset, Long.MAX_VALUE, 0, 0, -1);
-        }
+static Found at(long offset) { return new Found(offset, Long.MAX_VALUE, RecordPrint.UNKNOWN, -1); }
 
-        private static Found of(LogRecord record) {
-            int print = record.key().length() <= 0
-                    ? 0
-                    : Arrays.deepHashCode(
-                            new byte[][] {record.key().toArray(), record.value().toArray()});
-            Origin origin = originOf(record);
-            return new Found(
-                    record.offset(),
-                    record.timestampMs(),
-                    print,
-                    origin != null && print == 0
-                            ? 0
-                            : Arrays.hashCode(record.value().toArray()),
-                    origin == null ? -1 : Rewinds.plainOffset(origin.offset()));
-        }
+private static Found of(LogRecord record) {
+Origin origin = originOf(record);
+return new Found(record.offset(), record.timestampMs(), RecordPrint.of(record, origin != null), origin == null ? -1 : Rewinds.plainOffset(origin.offset()));
+}
 
-        /// The copy of a record that is too large has no key, and only a part of the value.
-        /// A search that was given up has no print either.
-        boolean mayBeCopyOf(Found original, boolean hasOtherKey) {
-            return hasOtherKey ? mayMatch(valuePrint, original.valuePrint) : mayMatch(print, original.print);
-        }
-
-        private static boolean mayMatch(int one, int other) {
-            return one == 0 || other == 0 || one == other;
-        }
-    }
+boolean mayBeCopyOf(Found original, boolean hasOtherKey) { return print.mayBeCopyOf(original.print, hasOtherKey); }
+}
 
     sealed interface Kind {}
 

@@ -357,6 +357,9 @@ public final class Losses {
         return stopWritten != null && stopWritten.isDone();
     }
 
+    /// Takes in a loss that the leader has found since the last acceptance.
+public void onFound(Sighting lost) { ready().onLoss(lost, ready().logbook().acceptances()); }
+
     /// See [Logbook#expected]. It must not be called while any lane is held.
     public List<Sighting> expected() {
         return ready().logbook().expected();

@@ -55,8 +55,9 @@ final class Replacements {
     }
 
     private Stream<Task> tasksOf(Logbook.Accepted accepted) {
-        return Stream.ofNullable(accepted.outcome())
-                .flatMap(outcome -> outcome.abandoned().stream())
+        Outcome outcome = accepted.outcome();
+List<Outcome.Sent> listed = outcome == null ? List.of() : outcome.abandoned();
+return listed.stream()
                 .filter(sent ->
                         !context.layout().graph().wiring().compacts(sent.sink().topic()))
                 .filter(sent -> logbook.replacedIn(sent.sink()).stream()

@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.savepoints;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.graph.Rules;
@@ -69,6 +70,8 @@ public final class Savepoints {
 
     /// Gives the logbook's landmarks.
     private final Supplier<List<Sighting>> expected;
+    /// Told of what a survey finds lost, which the job may not have noticed.
+private final Consumer<Sighting> onLoss;
 
     /// With the changes that the ledger does not show yet.
     private SavepointBook book;
@@ -91,11 +94,10 @@ public final class Savepoints {
             Collection<Lane> lanes,
             BooleanSupplier isAnyParked,
             LongPredicate recordStop,
-            Supplier<List<Sighting>> expected,
-            Log log,
+            Supplier<List<Sighting>> expected, Consumer<Sighting> onLoss, Log log,
             Clock clock) {
         this.recordStop = recordStop;
-        this.expected = expected;
+        this.expected = expected; this.onLoss = onLoss;
         this.ledger = ledger;
         this.lanes = new SavingLanes(ledger.layout(), log, lanes);
         this.isAnyParked = isAnyParked;
@@ -284,8 +286,7 @@ public final class Savepoints {
         SavepointRun run = book.current();
         SavepointSchedule schedule = book.schedule();
         Rollback.Stop stop = lanes.stop();
-        if (run == null) {
-            if (schedule != null
+        if (run == null) { lanes.endSurvey(); if (schedule != null
                     && stop == null
                     && book.stoppedMs() == 0
                     && schedule.isDue(clock.wallMs())
@@ -397,7 +398,8 @@ public final class Savepoints {
             return;
         }
         if (found.flaw() != null) {
-            fail(run, found.flaw());
+            lanes.surveyedLosses().forEach(onLoss);
+fail(run, found.flaw());
         } else {
             change(book.attempting(attempt.with(found.landmarks())).with(run.sealing(result)));
         }
@@ -490,6 +492,8 @@ public final class Savepoints {
             change(book.with(run.in(State.SEALING, failure)));
         }
     }
+
+    public void close() { lanes.endSurvey(); }
 
     /// As far as the ledger shows it.
     public SavepointsView view() {

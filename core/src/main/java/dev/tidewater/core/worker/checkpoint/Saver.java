@@ -148,7 +148,8 @@ public final class Saver {
             return null;
         }
         if (Checkpointer.hasSucceeded(begun.stored(), lane)) {
-            return begun.record();
+            SaveOrder order = runner.saveOrder();
+return order != null && order.stops() && !order.pauses() ? begun.record().with(outlet.lastSent()) : begun.record();
         }
         storing = null; // The damaged bin is loaded again, and cut again.
         return null;
@@ -199,7 +200,7 @@ public final class Saver {
                 .map(holding -> requireNonNull(requireNonNull(holding.copy()).snapshot))
                 .toList();
         storing = new Storing(
-                new LedgerRecord.Saved(order.id(), id, place, Checkpointer.partsOf(holdings)),
+                new LedgerRecord.Saved(order.id(), id, place, Checkpointer.partsOf(holdings), List.of()),
                 holdings,
                 order.pauses() ? CompletableFuture.allOf() : context.state().save(lane, id, snapshots),
                 outlet.binsBarrier());

@@ -1,5 +1,6 @@
 package dev.tidewater.core.worker.output;
 
+import dev.tidewater.core.log.Sighting;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.bin.Output;
 import dev.tidewater.core.ledger.LaneLedger;
@@ -262,7 +263,12 @@ public final class Outlet {
         return layout.stage(target).laneOf(KeyHash.of(key.array(), key.offset(), key.length()));
     }
 
-    public List<SinkProbe> probes() {
+    /// The last batch that has been acknowledged in each sink that has had any.
+public List<Sighting> lastSent() {
+return stage.sinks(lane.index()).stream().flatMap(sink -> log.appender(sink).landmark().map(last -> new Sighting(sink, last)).stream()).toList();
+}
+
+public List<SinkProbe> probes() {
         return List.of(probes);
     }
 
