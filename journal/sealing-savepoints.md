@@ -12,4 +12,4 @@ Both now use `LandmarkSurvey` and `SavepointSeal`.
 The result goes into the cluster's ledger with the step to `SEALING`. Keeping it in memory would let a new leader take other landmarks for a job that has already stopped.
 A flaw before that step fails the savepoint, and the job goes on. After it, a loss fails only a live savepoint. A final one may be the only copy of the state, and its landmarks make a restore on that Kafka refuse.
 
-One gap remains. Suppose that a sink or a bridged topic loses records within the two seconds before the leader's next look, and that no writer reports this before the step. The survey then cannot know of them.
+The logbook's landmarks are some seconds old, so [the writers' last output and the bridges' last copies](bugs/J-11.md) are checked too.

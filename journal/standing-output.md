@@ -39,7 +39,7 @@ When the job goes back, this is the [assumption](../docs/guarantees.md#assumptio
 than its checkpoints. So a point whose checkpoints cover a lost replacement has lost its landmark in that sink, and is not whole. Either an older point is taken, whose replay finds the abandoned record in the slot
 and replaces it again, or none is left and the sink is a gap. With `--keep-state`, a kept checkpoint can also cover a recent replacement, and every damaged sink of its lane is a gap.
 
-Which records were replaced cannot be known then. The ledgers hold only each bin's latest count and digest, and the state that could give the old answers again is gone. But a bound is known:
+The leader now [stores which records were replaced](order-of-repeats.md#replacements-that-are-lost). Without that, it cannot be known then. The ledgers hold only each bin's latest count and digest, and the state that could give the old answers again is gone. But a bound is known:
 a record is replaced only after an acceptance has listed it. `Outcome.unvouched` gives those ranges for the sinks of later gaps, and the command prints them for good. Before, it printed only the latest acceptance,
 so the next one hid the warning. The ranges also cover records that are right.
 

@@ -3,5 +3,8 @@
 - **Found by** a review of the manual and the journal.
 - **How it showed.** All replicas lose a stretch of a sink and keep its end. That output stays missing, with a clean `status`.
 - **Cause.** The stretch holds no landmark, and no worker reads across it.
-- **Fix.** None has been tried yet. A leader would have to read the sinks' batch headers again and again.
-- **Test.** `OpenLossBugsTest.aHoleInTheMiddleOfASinkIsReported` is expected to fail.
+- **Fix.** The leader's `SinkPatrol` reads a stretch of 2,048 offsets twice a second, and begins a partition again at most once a minute. Its stretches halve what is unread, so it meets a large hole early. The hole is then a loss like any other.
+- **Options not built.** Reading in order would take weeks to reach a lost segment of a busy sink. A bisection needs the count of records between two offsets, which Kafka does not give. More landmarks would see only the holes that contain one.
+- **Cost.** The brokers serve those reads for as long as the job runs. A small hole in a large sink may be found only when it is too old to be filled, or expire first.
+- **Limit.** A fetch from a compacted sink shows a hole just as it shows compaction. The patrol also leaves out what an earlier layout or job has sent, since it cannot know which holes were accepted then.
+- **Test.** The two tests of holes in `SinkLossTest`, and `going-back/run` with `sink-hole`.

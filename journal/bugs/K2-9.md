@@ -19,4 +19,14 @@
 
 **Ended in 0.5.0.** The leader [trims the sinks](../wrong-clocks.md#deleting) by their owners' retention, so nothing expires while the job is down. Output that somebody else deletes then is still a loss.
 
-**Still open:** a killed job repeats its last seconds of output if compaction or an operator has removed them. `OpenLossBugsTest.aKilledJobRepeatsNothingThoughItsLastOutputWasDeleted` is expected to fail.
+**Compaction** made a job repeat all output since its last mark, because the acceptance had scans begin behind the compacted offsets. They now read what is left there. A bin's last record is its key's last, so it survives, and counts for all before it.
+`WholeRecordsTest.aKilledJobRepeatsNothingOfWhichCompactionHasLeftALaterRecord` shows it.
+
+**Still open:** the last records themselves are gone, because an operator has deleted them or they were tombstones that Kafka has dropped. The argument above holds then. Two more ways were thought through, and not built:
+
+| Way | Fails because |
+|---|---|
+| Count the offsets since the mark, or ask the broker for the writer's last sequence number | Both give a number of records, and not their bins. Which bin goes first depends on cold cells and on timing, so no replay can tell. A wrong guess turns a repeat into a loss. |
+| Record each batch's bins first, and let that sequence number say whether it landed | All output would wait for the ledger. Kafka also forgets a producer after a day by default, which is sooner than it drops a tombstone. |
+
+`OpenLossBugsTest.aKilledJobRepeatsNothingThoughItsLastOutputWasDeleted` is expected to fail.

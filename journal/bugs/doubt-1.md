@@ -10,13 +10,6 @@ It takes two losses. State stays right, and so does a consumer that follows the 
 - **Fixed where the sink shows a gap,** as in that run. A bin that has differed compares afresh behind a gap in its ordinals. Digests cover all earlier output, so an equal record there is right,
   and a consumer holds it aside until the gap is filled. A gap that was filled later does not count. One more run of that seed repeated no output.
 - **Always listed now.** An acceptance lists the doubted offsets of a sink that has gone back, if the replay is compared with offsets that an earlier acceptance listed.
-- **Still open where abandoned records hide the gap.** If the sink holds the abandoned ordinal 1 and then the right ordinal 2, the replay sends both. By the header's rule, its ordinal 1 abandons
-  the ordinal 2 before it. Dropping every equal record would therefore turn a repeat into a loss for a consumer that follows the rule, and was rejected.
-- **Suspected from the code, and not shown.** Only the owner's memory says that a bin has differed. A successor that takes over just between those two ordinals would find ordinal 2 equal, and not send it.
-  The sink would then be right, but a consumer that follows the rule would discard that record.
-- **Design for the rest.** Put the acceptance's number in the header. A consumer and `SinkPrints` can then treat a record as following a gap if its predecessor was abandoned by that acceptance,
-  provided that the header also has the predecessor's digest to tell so. That changes a format and lengthens records, and has not been tried.
-
-**Ended** by [one rule for standing output](../standing-output.md): a record now replaces only the one of its own ordinal, so no owner has to remember that a bin has differed.
-
-**Still open:** an abandoned record passes for standing if its replacement is lost and too old to be made again. `accept-loss` names those offsets. `OpenLossBugsTest.anAbandonedAnswerNeverStandsAgain` is expected to fail.
+- **A replacement that was lost for good** let the abandoned record stand again. The leader now [stores the abandoned ordinals](../order-of-repeats.md#replacements-that-are-lost) after each replay, and the counts name them once the sink has a gap.
+That costs one reading of the listed output, and one more step in the consumers' rule. `SinkLossTest.anAbandonedAnswerNeverStandsAgain` and `LostReplacementTest` show it.
+A replacement that is lost for good before the leader has read it leaves no trace. That needs a second loss before the replay has ended, and `accept-loss` still lists the offsets.

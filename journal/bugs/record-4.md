@@ -8,4 +8,5 @@
 - **Cost.** The records that fill the gap come after that one batch, so a key's outputs there are out of order. Their ordinals tell. It needs format 4, and does not cover a bridge's rejects.
 - **Test.** `AcceptedLossTest.aSinksLostOutputIsSentAgainThoughLaterOutputHasReachedIt`
 
-**Still open:** a key's order. A bin that has to send one record again could send all later ones too, at the price of repeats. That has not been tried. `OpenLossBugsTest.outputThatIsSentAgainKeepsItsKeysOrder` is expected to fail.
+**A key's order** now holds too. Once an output of a key is sent again, so are [its later ones](../order-of-repeats.md), which costs those repeats. `accept-loss` lists where they may be, and `verify` allows only those that follow an earlier ordinal.
+The tests are `SinkLossTest.outputThatIsSentAgainKeepsItsKeysOrder`, `SmallHistoriesTest`, the invariant `OneAnswerStands`, and the model of `going-back/run`.

@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
         description = {
             "Lists the logs that have gone back, and with --yes has the stopped bins go on without what was lost.",
             "The whole job goes back to the newest restore point from before the loss, and computes all later results"
-                    + " again from the input that is left. Output that is still right is not repeated. The command"
+                    + " again from the input that is left. Output that is still right is repeated only to keep its key's order. The command"
                     + " lists the output that may be abandoned.",
             "With no such log, it does the same for bins that have stopped because a replay differs from what was sent.",
             "If a source has been given more partitions, the job goes back to before their first record, and stays there for a final savepoint."

@@ -20,7 +20,7 @@ class SavingTest {
     void aFailedExportCountsOnlyUntilAnotherOwnerHasExportedOneOfItsBins() {
         BinSet all = BinSet.range(0, 3);
         Saving saved = Saving.begin(new SaveOrder(1, 100, "place", false), all, null)
-                .saved(new CheckpointId(5, 1), all, new LanePlace(0, 0, JobVersion.newestOf(List.of())));
+                .saved(new CheckpointId(5, 1), all, new LanePlace(0, 0, JobVersion.newestOf(List.of())), List.of());
         assertThat(isHindered(saved, BinSet.of(0, 1))).isTrue();
 
         Saving moved = saved.exported(new Share("a", 0, 0, BinSet.of(0), 0, 0, 0));

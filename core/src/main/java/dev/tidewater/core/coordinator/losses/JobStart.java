@@ -65,7 +65,7 @@ final class JobStart {
         return remains.firstFrom(log, 0) == 0
                 && IntStream.range(0, rows.size())
                         .allMatch(offset -> remains.first(log, offset, new FirstRecord.Any())
-                                        .valuePrint()
+                                        .print().value()
                                 == rows.get(offset));
     }
 
