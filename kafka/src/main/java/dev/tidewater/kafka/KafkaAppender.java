@@ -1,15 +1,15 @@
 package dev.tidewater.kafka;
 
-import dev.tidewater.core.log.Landmark;
-import java.util.Optional;
 import static dev.tidewater.kafka.LoopTime.MS;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Header;
+import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Slice;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
@@ -91,10 +91,12 @@ final class KafkaAppender implements Appender {
     }
 
     @Override
-    public Optional<Landmark> landmark() { return producer.sent.last(route); }
+    public Optional<Landmark> landmark() {
+        return producer.sent.last(route);
+    }
 
-@Override
-public long acknowledged() {
+    @Override
+    public long acknowledged() {
         return acknowledged;
     }
 

@@ -1,6 +1,5 @@
 package dev.tidewater.kafka;
 
-import java.util.Optional;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Landmarks;
 import dev.tidewater.core.log.Sighting;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -50,9 +50,11 @@ final class SentWatch {
         }
     }
 
-    Optional<Landmark> last(Route route) { return Optional.ofNullable(latest.get(route)).map(Sent::landmark); }
+    Optional<Landmark> last(Route route) {
+        return Optional.ofNullable(latest.get(route)).map(Sent::landmark);
+    }
 
-void step() {
+    void step() {
         if (time.nowNs() - lookedNs >= LOOK_NS) {
             look();
         }

@@ -8,8 +8,8 @@ import java.util.UUID;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.slf4j.Logger;
@@ -31,7 +31,8 @@ public final class SinkLabels {
 
     public SinkLabels(Topics topics, String job) {
         this.topics = topics;
-        this.own = LOWEST + Math.floorMod(UUID.nameUUIDFromBytes(job.getBytes(UTF_8)).getLeastSignificantBits(), COUNT);
+        this.own = LOWEST
+                + Math.floorMod(UUID.nameUUIDFromBytes(job.getBytes(UTF_8)).getLeastSignificantBits(), COUNT);
     }
 
     public boolean isAnothers(String sink) {
@@ -60,7 +61,11 @@ public final class SinkLabels {
     private long read(String sink) {
         ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, sink);
         try {
-            ConfigEntry entry = requireNonNull(topics.join(topics.admin().describeConfigs(List.of(topic)).all()).get(topic)).get(TopicConfig.FLUSH_MS_CONFIG);
+            ConfigEntry entry = requireNonNull(topics.join(topics.admin()
+                                    .describeConfigs(List.of(topic))
+                                    .all())
+                            .get(topic))
+                    .get(TopicConfig.FLUSH_MS_CONFIG);
             return entry == null || entry.value() == null ? NONE : Long.parseLong(entry.value());
         } catch (UnknownTopicOrPartitionException | AuthorizationException _) {
             return NONE; // Creating or checking the topic reports either.

@@ -110,7 +110,11 @@ record Offline(Cluster cluster, Ledgers seen) {
         WorkerNode node = cluster.workers().getFirst();
         Actor actor = node.machine().newActor();
         LandmarkSurvey survey = new LandmarkSurvey(
-                cluster.world().brokers().connect(actor), cluster.world().layout(), saved, logbook.expected(), logbook.acceptances());
+                cluster.world().brokers().connect(actor),
+                cluster.world().layout(),
+                saved,
+                logbook.expected(),
+                logbook.acceptances());
         actor.start(() -> survey.advance() == null ? Scheduler.MS : Scheduler.SECOND);
         pass(1);
         node.kill();

@@ -251,7 +251,8 @@ class SavepointsTest {
             scene.pass(1);
             ask(scene, "final", true, 0);
             var savepoints = scene.leader().savepoints();
-            scene.await(() -> savepoints.view().binsToCopy() > 0 && savepoints.view().binsToCut() == 0);
+            scene.await(() ->
+                    savepoints.view().binsToCopy() > 0 && savepoints.view().binsToCut() == 0);
 
             scene.cluster.nodes().forEach(Node::kill);
             scene.pass(1);
@@ -261,9 +262,9 @@ class SavepointsTest {
             scene.cluster.nodes().forEach(Node::start);
 
             assertThat(await(scene, State::isOver).reason()).startsWith(topic + "-0 has lost records");
-scene.pass(5);
-scene.acceptLosses();
-assertThat(scene.output()).containsExactly("a 1", "lost 2", topic.equals("in") ? "new 2" : "new 3");
+            scene.pass(5);
+            scene.acceptLosses();
+            assertThat(scene.output()).containsExactly("a 1", "lost 2", topic.equals("in") ? "new 2" : "new 3");
         }
     }
 }

@@ -203,7 +203,8 @@ public final class Leader {
                 lanes.values(),
                 () -> parkedBins.views().stream().anyMatch(StuckView::awaitsOperator),
                 this::recordStop,
-                losses::expected, losses::onFound,
+                losses::expected,
+                losses::onFound,
                 context.log(),
                 clock);
         resizes = new Resizes(context, lanes.values(), savepoints, delays, losses);
@@ -620,7 +621,8 @@ public final class Leader {
         planningQueue.close();
         lookups.close();
         parkedBins.close();
-        losses.close(); savepoints.close();
+        losses.close();
+        savepoints.close();
         roster.forgetTerm();
     }
 }

@@ -1,10 +1,10 @@
 package dev.tidewater.core.ledger;
 
-import com.fasterxml.jackson.annotation.Nulls;
-import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.log.Sighting;
@@ -224,8 +224,18 @@ public sealed interface LedgerRecord {
     /// For a pause there is no checkpoint, and the sequence number is 0.
     ///
     /// @param sent for a final savepoint, the last batch that the writer has had acknowledged in each sink
-record Saved(long order, CheckpointId checkpoint, LanePlace place, List<Part> parts, @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<Sighting> sent) implements LedgerRecord, Versioned {
-public Saved with(List<Sighting> lastSent) { return new Saved(order, checkpoint, place, parts, lastSent); }
+    record Saved(
+            long order,
+            CheckpointId checkpoint,
+            LanePlace place,
+            List<Part> parts,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            List<Sighting> sent)
+            implements LedgerRecord, Versioned {
+        public Saved with(List<Sighting> lastSent) {
+            return new Saved(order, checkpoint, place, parts, lastSent);
+        }
 
         @Override
         public int format() {

@@ -1,9 +1,9 @@
 package dev.tidewater.core.ledger;
 
-import dev.tidewater.core.log.Sighting;
-import com.fasterxml.jackson.annotation.Nulls;
-import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.savepoint.LanePlace;
 import dev.tidewater.core.savepoint.SaveOrder;
@@ -33,10 +33,17 @@ public record Saving(
     /// A checkpoint, with the bins for which it counts.
     ///
     /// @param sent as in [LedgerRecord.Saved]
-public record Stored(CheckpointId checkpoint, BinSet bins, @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<Sighting> sent) {}
+    public record Stored(
+            CheckpointId checkpoint,
+            BinSet bins,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            List<Sighting> sent) {}
 
     /// The landmarks of the saved bins' last output.
-public Stream<Sighting> sent() { return stored.stream().flatMap(each -> each.sent().stream()); }
+    public Stream<Sighting> sent() {
+        return stored.stream().flatMap(each -> each.sent().stream());
+    }
 
     static Saving begin(SaveOrder order, BinSet all, @Nullable Saving before) {
         boolean isRepeat = before != null && before.order.stops() && before.order.timeMs() == order.timeMs();
@@ -57,7 +64,14 @@ public Stream<Sighting> sent() { return stored.stream().flatMap(each -> each.sen
                         isRepeat,
                         unsaved.minus(news),
                         unexported,
-                        plus(stored, new Stored(checkpoint, news, lastSent.stream().filter(each -> sent().noneMatch(each::equals)).toList())),
+                        plus(
+                                stored,
+                                new Stored(
+                                        checkpoint,
+                                        news,
+                                        lastSent.stream()
+                                                .filter(each -> sent().noneMatch(each::equals))
+                                                .toList())),
                         at,
                         shares,
                         failure);

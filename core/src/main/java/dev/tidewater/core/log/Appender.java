@@ -19,7 +19,9 @@ public interface Appender {
     long acknowledged();
 
     /// The last batch that the log has acknowledged, if its place is known.
-default Optional<Landmark> landmark() { return Optional.empty(); }
+    default Optional<Landmark> landmark() {
+        return Optional.empty();
+    }
 
     /// The size of the records not yet acknowledged.
     long backlogBytes();

@@ -7,14 +7,18 @@ public final class Stretch implements AutoCloseable {
     private final Log log;
     private final Partition partition;
     private final Log.Isolation isolation;
-private final long to;
+    private final long to;
     private long from;
     private LogReader reader;
     private boolean isDone;
 
-    public Stretch(Log log, Partition partition, Offsets offsets) { this(log, partition, offsets, Log.Isolation.REPLICATED); }
+    public Stretch(Log log, Partition partition, Offsets offsets) {
+        this(log, partition, offsets, Log.Isolation.REPLICATED);
+    }
 
-public Stretch(Log log, Partition partition, Offsets offsets, Log.Isolation isolation) { this.isolation = isolation; this.log = log;
+    public Stretch(Log log, Partition partition, Offsets offsets, Log.Isolation isolation) {
+        this.isolation = isolation;
+        this.log = log;
         this.partition = partition;
         this.from = offsets.from();
         this.to = offsets.to();

@@ -1,6 +1,5 @@
 package dev.tidewater.core.savepoint;
 
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.core.ledger.Rewinds;
@@ -18,6 +17,7 @@ import dev.tidewater.core.wire.RecordPrint;
 import dev.tidewater.core.wire.RollbackHeader;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +75,9 @@ final class CopyCheck {
     }
 
     private @Nullable Stretch next() {
-        isComparing |= unreadTo <= 0 || stepsLeft == 0 || copies.size() == originals.ends().size();
+        isComparing |= unreadTo <= 0
+                || stepsLeft == 0
+                || copies.size() == originals.ends().size();
         if (!isComparing) {
             Offsets step = new Offsets(Math.max(0, unreadTo - STEP_OFFSETS), unreadTo);
             unreadTo = step.from();
@@ -97,7 +99,9 @@ final class CopyCheck {
     private void note(LogRecord record) {
         Slice header = record.header(ORIGIN_HEADER);
         Origin origin = header == null ? null : Origin.claimedBy(header);
-        if (origin == null || RollbackHeader.of(record) < originals.rollback() || !originals.ends().containsKey(origin.lane().index())) {
+        if (origin == null
+                || RollbackHeader.of(record) < originals.rollback()
+                || !originals.ends().containsKey(origin.lane().index())) {
             return;
         }
         long offset = Rewinds.plainOffset(origin.offset());
@@ -109,17 +113,23 @@ final class CopyCheck {
     }
 
     private void compare(LogRecord original) {
-        if (!copies.firstEntry().getValue().print().mayBeCopyOf(RecordPrint.of(original, false), originals.isRekeyed())) {
+        if (!copies.firstEntry()
+                .getValue()
+                .print()
+                .mayBeCopyOf(RecordPrint.of(original, false), originals.isRekeyed())) {
             lost = awaited();
         }
     }
 
     private Sighting awaited() {
-        return new Sighting(new Partition(originals.topic(), copies.firstKey()), Landmark.reached(copies.firstEntry().getValue().originOffset()));
+        return new Sighting(
+                new Partition(originals.topic(), copies.firstKey()),
+                Landmark.reached(copies.firstEntry().getValue().originOffset()));
     }
 
     /// Empty unless an original is beyond its partition's end, or another record has its offset.
-    Optional<Sighting> lost() { return Optional.ofNullable(lost);
+    Optional<Sighting> lost() {
+        return Optional.ofNullable(lost);
     }
 
     void close() {

@@ -1,11 +1,9 @@
 package dev.tidewater.core.savepoint;
 
-import java.util.concurrent.Future;
-import java.util.stream.Collectors;
-import dev.tidewater.api.graph.PartitionKeys;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tidewater.api.graph.PartitionKeys;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.Partition;
@@ -20,6 +18,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,12 +45,13 @@ public final class LandmarkSurvey {
     private final Map<Partition, CompletableFuture<Optional<Landmark>>> lasts = new LinkedHashMap<>();
     private final Map<Sighting, CompletableFuture<Boolean>> areLost = new LinkedHashMap<>();
     private final int rollback;
-private @Nullable List<Place> places;
-private @Nullable List<CopyCheck> checks;
+    private @Nullable List<Place> places;
+    private @Nullable List<CopyCheck> checks;
 
     /// @param expected the logbook's landmarks and those of the last output. The lanes' are looked for too.
     /// @param rollback the number of the job's last one
-    public LandmarkSurvey(Log log, Layout layout, SavedJob saved, List<Sighting> expected, int rollback) { this.rollback = rollback;
+    public LandmarkSurvey(Log log, Layout layout, SavedJob saved, List<Sighting> expected, int rollback) {
+        this.rollback = rollback;
         this.log = log;
         this.layout = layout;
         this.saved = saved;
@@ -128,39 +129,55 @@ private @Nullable List<CopyCheck> checks;
         }
         witnessed.forEach(seen -> areLost.computeIfAbsent(seen, log.landmarks()::isLost));
         if (checks == null) {
-checks = inputs().filter(input -> input.bridgedFrom() != null).flatMap(this::checksOf).toList();
-}
+            checks = inputs().filter(input -> input.bridgedFrom() != null)
+                    .flatMap(this::checksOf)
+                    .toList();
+        }
         // One lane at a time, which bounds the memory of their readers.
-if (!checks.stream().allMatch(CopyCheck::advance) || !areDone(areLost)) { return null; }
+        if (!checks.stream().allMatch(CopyCheck::advance) || !areDone(areLost)) {
+            return null;
+        }
         return new Result(
                 lasts.entrySet().stream()
                         .flatMap(last ->
                                 last.getValue().join().stream().map(batch -> new Sighting(last.getKey(), batch)))
                         .toList(),
-                losses().map(Sighting::lossText)
-                        .findFirst()
-                        .orElse(null));
+                losses().map(Sighting::lossText).findFirst().orElse(null));
     }
 
     /// What it has found lost so far.
-public Stream<Sighting> losses() {
-return Stream.concat(areLost.entrySet().stream().filter(answer -> answer.getValue().state() == Future.State.SUCCESS && answer.getValue().resultNow()).map(Map.Entry::getKey),
-checks == null ? Stream.empty() : checks.stream().flatMap(check -> check.lost().stream()));
-}
+    public Stream<Sighting> losses() {
+        return Stream.concat(
+                areLost.entrySet().stream()
+                        .filter(answer -> answer.getValue().state() == Future.State.SUCCESS
+                                && answer.getValue().resultNow())
+                        .map(Map.Entry::getKey),
+                checks == null ? Stream.empty() : checks.stream().flatMap(check -> check.lost().stream()));
+    }
 
-private Stream<CopyCheck> checksOf(SavedStage input) {
-Map<Integer, Long> own = ends.entrySet().stream().filter(end -> end.getKey().topic().equals(input.name()))
-.collect(Collectors.toMap(end -> end.getKey().index(), end -> end.getValue().join()));
-var originals = new CopyCheck.Originals(input.name(), own, PartitionKeys.areGiven(layout.graph(), input.name()), rollback);
-return IntStream.range(0, input.partitions()).mapToObj(index -> new CopyCheck(log, new Partition(input.topic(), index), input.lanes().get(index).readOffset(), originals));
-}
+    private Stream<CopyCheck> checksOf(SavedStage input) {
+        Map<Integer, Long> own = ends.entrySet().stream()
+                .filter(end -> end.getKey().topic().equals(input.name()))
+                .collect(Collectors.toMap(
+                        end -> end.getKey().index(), end -> end.getValue().join()));
+        var originals = new CopyCheck.Originals(
+                input.name(), own, PartitionKeys.areGiven(layout.graph(), input.name()), rollback);
+        return IntStream.range(0, input.partitions())
+                .mapToObj(index -> new CopyCheck(
+                        log,
+                        new Partition(input.topic(), index),
+                        input.lanes().get(index).readOffset(),
+                        originals));
+    }
 
     /// Gives it up, if it has not ended.
-public void close() {
-if (checks != null) { checks.forEach(CopyCheck::close); }
-}
+    public void close() {
+        if (checks != null) {
+            checks.forEach(CopyCheck::close);
+        }
+    }
 
-private static boolean areDone(Map<?, ? extends CompletableFuture<?>> questions) {
+    private static boolean areDone(Map<?, ? extends CompletableFuture<?>> questions) {
         return questions.values().stream().allMatch(CompletableFuture::isDone);
     }
 }

@@ -15,8 +15,10 @@ public record RecordPrint(int whole, int value) {
     public static RecordPrint of(LogRecord record, boolean isCopy) {
         int whole = record.key().length() <= 0
                 ? 0
-                : Arrays.deepHashCode(new byte[][] {record.key().toArray(), record.value().toArray()});
-        return new RecordPrint(whole, isCopy && whole == 0 ? 0 : Arrays.hashCode(record.value().toArray()));
+                : Arrays.deepHashCode(
+                        new byte[][] {record.key().toArray(), record.value().toArray()});
+        return new RecordPrint(
+                whole, isCopy && whole == 0 ? 0 : Arrays.hashCode(record.value().toArray()));
     }
 
     public boolean mayBeCopyOf(RecordPrint original, boolean hasOtherKey) {

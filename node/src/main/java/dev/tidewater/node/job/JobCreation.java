@@ -1,6 +1,5 @@
 package dev.tidewater.node.job;
 
-import dev.tidewater.core.model.Topic;
 import dev.tidewater.api.graph.Bridging;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.JobEnvironment;
@@ -10,6 +9,7 @@ import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Topic;
 import dev.tidewater.kafka.Durability;
 import dev.tidewater.kafka.FenceSelfTest;
 import dev.tidewater.kafka.Fencing;
@@ -165,8 +165,8 @@ public final class JobCreation {
                 .formatted(layout.graph().name(), layout.spec(), Values.word(durability(config))));
         Map<String, TopicIdentity> created = new TopicSetup(topics).create(layout, durability(config));
         SourceLimits.raise(topics, layout);
-TopicClaims.label(topics, layout, layout.topics(), taken);
-return created;
+        TopicClaims.label(topics, layout, layout.topics(), taken);
+        return created;
     }
 
     private static boolean hasRun(Topics topics, Layout layout) {

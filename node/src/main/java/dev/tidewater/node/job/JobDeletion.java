@@ -86,7 +86,7 @@ public final class JobDeletion {
                 empty(files);
             }
             TopicClaims.unlabel(kafka, layout);
-new TopicSetup(kafka).delete(topics.subList(0, topics.size() - 1));
+            new TopicSetup(kafka).delete(topics.subList(0, topics.size() - 1));
             new TopicSetup(kafka).delete(List.of(topics.getLast()));
             if (files != null) {
                 files.removeIfEmpty();

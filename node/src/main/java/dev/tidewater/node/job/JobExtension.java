@@ -49,7 +49,7 @@ public final class JobExtension {
             TopicSetup setup = new TopicSetup(topics);
             setup.create(added, job.durability());
             TopicClaims.label(topics, whole, added, List.of());
-setup.grow(own);
+            setup.grow(own);
             SourceLimits.raise(topics, whole);
             Map<String, TopicIdentity> identities = setup.check(whole, job.durability());
             JobRecord amended = job.amend(

@@ -253,7 +253,8 @@ public final class JobRestore implements AutoCloseable {
         demandStopped.run(); // Dividing may have taken hours.
         handover.check(layout, old != null);
         new TopicSetup(topics).grow(handover.takenBy(layout));
-        Map<String, TopicIdentity> created = JobCreation.createTopics(config, layout, handover.takenBy(layout), topics, progress);
+        Map<String, TopicIdentity> created =
+                JobCreation.createTopics(config, layout, handover.takenBy(layout), topics, progress);
         new SharedTables(topics, layout).restore(savepoint, progress);
         noteStart(layout, handover, topics, storeOf(config));
         SavepointSchedule schedule = scheduleAfter(old, progress);

@@ -1,6 +1,5 @@
 package dev.tidewater.node.job;
 
-import dev.tidewater.kafka.SinkLabels;
 import static java.util.stream.Collectors.toSet;
 
 import dev.tidewater.api.graph.Node;
@@ -11,6 +10,7 @@ import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.model.TopicNames;
 import dev.tidewater.kafka.BlockingLog;
 import dev.tidewater.kafka.FenceSelfTest;
+import dev.tidewater.kafka.SinkLabels;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.UserError;
 import java.util.ArrayList;
@@ -65,7 +65,12 @@ final class TopicClaims {
             try {
                 Set<String> existing = kafka.names();
                 var _ = checkOthers(kafka, layout, existing, intents);
-checkLabels(kafka, layout, added.stream().filter(topic -> existing.contains(topic.name())).toList());
+                checkLabels(
+                        kafka,
+                        layout,
+                        added.stream()
+                                .filter(topic -> existing.contains(topic.name()))
+                                .toList());
                 for (Topic topic : added) {
                     if (existing.contains(topic.name())
                             && endsOf(kafka, log, topic.name()).stream().anyMatch(end -> end > 0)) {
@@ -82,28 +87,36 @@ checkLabels(kafka, layout, added.stream().filter(topic -> existing.contains(topi
     }
 
     /// Labels the sinks among some topics that now exist, since ACLs may hide the job's record from a later job.
-/// It looks again first, since such a job may have been created meanwhile.
-static void label(Topics kafka, Layout layout, List<Topic> topics, List<Topic> taken) {
-checkLabels(kafka, layout, topics.stream().filter(topic -> !taken.contains(topic)).toList());
-sinksAmong(topics).forEach(new SinkLabels(kafka, layout.graph().name())::put);
-}
+    /// It looks again first, since such a job may have been created meanwhile.
+    static void label(Topics kafka, Layout layout, List<Topic> topics, List<Topic> taken) {
+        checkLabels(
+                kafka,
+                layout,
+                topics.stream().filter(topic -> !taken.contains(topic)).toList());
+        sinksAmong(topics).forEach(new SinkLabels(kafka, layout.graph().name())::put);
+    }
 
     /// Frees the sinks that a deleted job leaves.
-static void unlabel(Topics kafka, Layout layout) {
-sinksAmong(layout.topics()).forEach(new SinkLabels(kafka, layout.graph().name())::remove);
-}
+    static void unlabel(Topics kafka, Layout layout) {
+        sinksAmong(layout.topics()).forEach(new SinkLabels(kafka, layout.graph().name())::remove);
+    }
 
-private static void checkLabels(Topics kafka, Layout layout, List<Topic> topics) {
-sinksAmong(topics).filter(new SinkLabels(kafka, layout.graph().name())::isAnothers).findFirst().ifPresent(sink -> {
-throw new UserError("The topic %s is the sink of another job. Name another. If that job is gone, you can also delete the topic.".formatted(sink));
-});
-}
+    private static void checkLabels(Topics kafka, Layout layout, List<Topic> topics) {
+        sinksAmong(topics)
+                .filter(new SinkLabels(kafka, layout.graph().name())::isAnothers)
+                .findFirst()
+                .ifPresent(sink -> {
+                    throw new UserError(
+                            "The topic %s is the sink of another job. Name another. If that job is gone, you can also delete the topic."
+                                    .formatted(sink));
+                });
+    }
 
-private static Stream<String> sinksAmong(List<Topic> topics) {
-return topics.stream().filter(topic -> topic.use() == Topic.Use.SINK).map(Topic::name);
-}
+    private static Stream<String> sinksAmong(List<Topic> topics) {
+        return topics.stream().filter(topic -> topic.use() == Topic.Use.SINK).map(Topic::name);
+    }
 
-private static List<Long> endsOf(Topics kafka, BlockingLog log, String name) {
+    private static List<Long> endsOf(Topics kafka, BlockingLog log, String name) {
         return IntStream.range(0, kafka.identify(name).partitions())
                 .mapToObj(index -> log.end(new Partition(name, index)))
                 .toList();
@@ -154,7 +167,9 @@ private static List<Long> endsOf(Topics kafka, BlockingLog log, String name) {
             return;
         }
         List<Long> ends = endsOf(kafka, log, name);
-        if (ends.stream().allMatch(end -> end == 0)) { checkLabels(kafka, layout, List.of(topic)); return;
+        if (ends.stream().allMatch(end -> end == 0)) {
+            checkLabels(kafka, layout, List.of(topic));
+            return;
         }
         if (!isForProducers(layout, name)) {
             throw new UserError("The job writes to %s, which has been written to before. Delete it, or name another."

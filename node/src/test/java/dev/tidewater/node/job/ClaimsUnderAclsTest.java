@@ -1,7 +1,5 @@
 package dev.tidewater.node.job;
 
-import dev.tidewater.node.config.Config;
-import dev.tidewater.kafka.SinkLabels;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -15,9 +13,10 @@ import dev.tidewater.broker.SelfSigned;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.kafka.KafkaConfig;
+import dev.tidewater.kafka.SinkLabels;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Waits;
-import dev.tidewater.testing.KnownBug;
+import dev.tidewater.node.config.Config;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -72,17 +71,21 @@ class ClaimsUnderAclsTest {
                             .containsAll(rights));
         }
         assertThat(refusalOf(Secured.ADMIN, new Copying("first", "out"))).isNull();
-try (Topics kafka = Topics.open(as(Secured.ADMIN))) {
-var _ = JobCreation.createTopics(Config.empty(), layoutOf(new Copying("first", "out")), List.of(), kafka, _ -> {});
-Waits.until(Duration.ofMinutes(2), Duration.ofMillis(50), () -> new SinkLabels(kafka, "blind").isAnothers("out"));
-}
-}
+        try (Topics kafka = Topics.open(as(Secured.ADMIN))) {
+            var _ = JobCreation.createTopics(
+                    Config.empty(), layoutOf(new Copying("first", "out")), List.of(), kafka, _ -> {});
+            Waits.until(
+                    Duration.ofMinutes(2),
+                    Duration.ofMillis(50),
+                    () -> new SinkLabels(kafka, "blind").isAnothers("out"));
+        }
+    }
 
-private static Layout layoutOf(Job job) {
-return new Layout(Flow.graphOf(job, Map.of()), new JobSpec(1, 1, 1, 1, "secret", Map.of()));
-}
+    private static Layout layoutOf(Job job) {
+        return new Layout(Flow.graphOf(job, Map.of()), new JobSpec(1, 1, 1, 1, "secret", Map.of()));
+    }
 
-@AfterAll
+    @AfterAll
     static void stop() {
         brokers.close();
     }
@@ -93,16 +96,16 @@ return new Layout(Flow.graphOf(job, Map.of()), new JobSpec(1, 1, 1, 1, "secret",
     }
 
     @Test
-    
     void aJobThatCannotSeeAnotherIsStillKeptOffItsSink() {
         assertThat(refusalOf("blind", new Copying("blind", "out")))
                 .as("the refusal of a shared sink")
-                .hasMessageContaining("is the sink of another job"); }
+                .hasMessageContaining("is the sink of another job");
+    }
 
-@Test
-void aJobsOwnLabelDoesNotKeepItFromBeingCreatedAgain() {
-assertThat(refusalOf(Secured.ADMIN, new Copying("first", "out"))).isNull();
-}
+    @Test
+    void aJobsOwnLabelDoesNotKeepItFromBeingCreatedAgain() {
+        assertThat(refusalOf(Secured.ADMIN, new Copying("first", "out"))).isNull();
+    }
 
     private static Throwable refusalOf(String user, Job job) {
         Layout layout = layoutOf(job);

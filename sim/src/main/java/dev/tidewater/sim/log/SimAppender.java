@@ -1,13 +1,12 @@
 package dev.tidewater.sim.log;
 
-import dev.tidewater.core.log.Landmark;
-import java.util.Optional;
 import static dev.tidewater.sim.world.Scheduler.MS;
 import static dev.tidewater.sim.world.Scheduler.US;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Header;
+import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Lease;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.sim.log.Stored.Payload;
@@ -15,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
@@ -31,7 +31,7 @@ final class SimAppender implements Appender {
     private final SimPartition partition;
     private final Queue<Payload> unacknowledged = new ArrayDeque<>();
     private long acknowledged;
-private @Nullable Landmark last;
+    private @Nullable Landmark last;
     private long backlogBytes;
     private long waitingSinceNs = SimLog.NOT_WAITING;
 
@@ -131,13 +131,14 @@ private @Nullable Landmark last;
                 partition.forgetBatches(log.producerId());
             }
             long before = partition.end();
-boolean accepted = partition.append(log.producerId(), sequence, batch);
+            boolean accepted = partition.append(log.producerId(), sequence, batch);
             Landmark landed = partition.end() > before ? partition.landmarkAt(partition.end() - 1) : last;
-log.reply(partition, retry, accepted ? () -> onAcknowledged(batch, landed) : this::onFenced);
+            log.reply(partition, retry, accepted ? () -> onAcknowledged(batch, landed) : this::onFenced);
         });
     }
 
-    private void onAcknowledged(List<Payload> batch, @Nullable Landmark landed) { last = landed;
+    private void onAcknowledged(List<Payload> batch, @Nullable Landmark landed) {
+        last = landed;
         if (lease != null) {
             lease.onAccepted();
         }
@@ -166,10 +167,12 @@ log.reply(partition, retry, accepted ? () -> onAcknowledged(batch, landed) : thi
     }
 
     @Override
-    public Optional<Landmark> landmark() { return Optional.ofNullable(last); }
+    public Optional<Landmark> landmark() {
+        return Optional.ofNullable(last);
+    }
 
-@Override
-public long acknowledged() {
+    @Override
+    public long acknowledged() {
         return acknowledged;
     }
 

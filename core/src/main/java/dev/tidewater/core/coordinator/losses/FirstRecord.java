@@ -1,6 +1,5 @@
 package dev.tidewater.core.coordinator.losses;
 
-import dev.tidewater.core.wire.RecordPrint;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.core.ledger.Rewinds;
@@ -13,8 +12,8 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;
+import dev.tidewater.core.wire.RecordPrint;
 import dev.tidewater.core.wire.RollbackHeader;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -23,17 +22,25 @@ final class FirstRecord {
     private static final byte[] ORIGIN_HEADER = Origin.HEADER.getBytes(UTF_8);
 
     /// @param originOffset that of its original if it is a copy, or else -1
-record Found(long offset, long stampMs, RecordPrint print, long originOffset) {
+    record Found(long offset, long stampMs, RecordPrint print, long originOffset) {
         /// No record, but the place where the search ended.
-static Found at(long offset) { return new Found(offset, Long.MAX_VALUE, RecordPrint.UNKNOWN, -1); }
+        static Found at(long offset) {
+            return new Found(offset, Long.MAX_VALUE, RecordPrint.UNKNOWN, -1);
+        }
 
-private static Found of(LogRecord record) {
-Origin origin = originOf(record);
-return new Found(record.offset(), record.timestampMs(), RecordPrint.of(record, origin != null), origin == null ? -1 : Rewinds.plainOffset(origin.offset()));
-}
+        private static Found of(LogRecord record) {
+            Origin origin = originOf(record);
+            return new Found(
+                    record.offset(),
+                    record.timestampMs(),
+                    RecordPrint.of(record, origin != null),
+                    origin == null ? -1 : Rewinds.plainOffset(origin.offset()));
+        }
 
-boolean mayBeCopyOf(Found original, boolean hasOtherKey) { return print.mayBeCopyOf(original.print, hasOtherKey); }
-}
+        boolean mayBeCopyOf(Found original, boolean hasOtherKey) {
+            return print.mayBeCopyOf(original.print, hasOtherKey);
+        }
+    }
 
     sealed interface Kind {}
 

@@ -65,7 +65,8 @@ final class JobStart {
         return remains.firstFrom(log, 0) == 0
                 && IntStream.range(0, rows.size())
                         .allMatch(offset -> remains.first(log, offset, new FirstRecord.Any())
-                                        .print().value()
+                                        .print()
+                                        .value()
                                 == rows.get(offset));
     }
 

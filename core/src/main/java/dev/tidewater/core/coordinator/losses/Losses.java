@@ -358,7 +358,9 @@ public final class Losses {
     }
 
     /// Takes in a loss that the leader has found since the last acceptance.
-public void onFound(Sighting lost) { ready().onLoss(lost, ready().logbook().acceptances()); }
+    public void onFound(Sighting lost) {
+        ready().onLoss(lost, ready().logbook().acceptances());
+    }
 
     /// See [Logbook#expected]. It must not be called while any lane is held.
     public List<Sighting> expected() {

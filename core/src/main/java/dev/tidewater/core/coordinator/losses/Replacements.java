@@ -56,8 +56,8 @@ final class Replacements {
 
     private Stream<Task> tasksOf(Logbook.Accepted accepted) {
         Outcome outcome = accepted.outcome();
-List<Outcome.Sent> listed = outcome == null ? List.of() : outcome.abandoned();
-return listed.stream()
+        List<Outcome.Sent> listed = outcome == null ? List.of() : outcome.abandoned();
+        return listed.stream()
                 .filter(sent ->
                         !context.layout().graph().wiring().compacts(sent.sink().topic()))
                 .filter(sent -> logbook.replacedIn(sent.sink()).stream()

@@ -1,6 +1,5 @@
 package dev.tidewater.core.coordinator.savepoints;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.graph.Rules;
@@ -34,6 +33,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -71,7 +71,7 @@ public final class Savepoints {
     /// Gives the logbook's landmarks.
     private final Supplier<List<Sighting>> expected;
     /// Told of what a survey finds lost, which the job may not have noticed.
-private final Consumer<Sighting> onLoss;
+    private final Consumer<Sighting> onLoss;
 
     /// With the changes that the ledger does not show yet.
     private SavepointBook book;
@@ -94,10 +94,13 @@ private final Consumer<Sighting> onLoss;
             Collection<Lane> lanes,
             BooleanSupplier isAnyParked,
             LongPredicate recordStop,
-            Supplier<List<Sighting>> expected, Consumer<Sighting> onLoss, Log log,
+            Supplier<List<Sighting>> expected,
+            Consumer<Sighting> onLoss,
+            Log log,
             Clock clock) {
         this.recordStop = recordStop;
-        this.expected = expected; this.onLoss = onLoss;
+        this.expected = expected;
+        this.onLoss = onLoss;
         this.ledger = ledger;
         this.lanes = new SavingLanes(ledger.layout(), log, lanes);
         this.isAnyParked = isAnyParked;
@@ -286,7 +289,9 @@ private final Consumer<Sighting> onLoss;
         SavepointRun run = book.current();
         SavepointSchedule schedule = book.schedule();
         Rollback.Stop stop = lanes.stop();
-        if (run == null) { lanes.endSurvey(); if (schedule != null
+        if (run == null) {
+            lanes.endSurvey();
+            if (schedule != null
                     && stop == null
                     && book.stoppedMs() == 0
                     && schedule.isDue(clock.wallMs())
@@ -399,7 +404,7 @@ private final Consumer<Sighting> onLoss;
         }
         if (found.flaw() != null) {
             lanes.surveyedLosses().forEach(onLoss);
-fail(run, found.flaw());
+            fail(run, found.flaw());
         } else {
             change(book.attempting(attempt.with(found.landmarks())).with(run.sealing(result)));
         }
@@ -493,7 +498,9 @@ fail(run, found.flaw());
         }
     }
 
-    public void close() { lanes.endSurvey(); }
+    public void close() {
+        lanes.endSurvey();
+    }
 
     /// As far as the ledger shows it.
     public SavepointsView view() {

@@ -33,7 +33,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -293,12 +292,33 @@ final class SavingLanes {
 
     /// Goes on with the survey of an order's result, and returns null until it has ended.
     LandmarkSurvey.@Nullable Result survey(SaveOrder order, SavedJob result, Supplier<List<Sighting>> expected) {
-        if (!surveys.containsKey(order)) { endSurvey(); }
-        return surveys.computeIfAbsent(order, _ -> new LandmarkSurvey(log, layout, result, Stream.concat(expected.get().stream(), lanes.stream().flatMap(lane -> savingOf(lane).sent())).toList(), lanes.getFirst().ledger().rewinds().rollbackNumber())).advance(); }
+        if (!surveys.containsKey(order)) {
+            endSurvey();
+        }
+        return surveys.computeIfAbsent(
+                        order,
+                        _ -> new LandmarkSurvey(
+                                log,
+                                layout,
+                                result,
+                                Stream.concat(
+                                                expected.get().stream(),
+                                                lanes.stream()
+                                                        .flatMap(lane ->
+                                                                savingOf(lane).sent()))
+                                        .toList(),
+                                lanes.getFirst().ledger().rewinds().rollbackNumber()))
+                .advance();
+    }
 
-Stream<Sighting> surveyedLosses() { return surveys.values().stream().flatMap(LandmarkSurvey::losses); }
+    Stream<Sighting> surveyedLosses() {
+        return surveys.values().stream().flatMap(LandmarkSurvey::losses);
+    }
 
-void endSurvey() { surveys.values().forEach(LandmarkSurvey::close); surveys.clear(); }
+    void endSurvey() {
+        surveys.values().forEach(LandmarkSurvey::close);
+        surveys.clear();
+    }
 
     private SavedStage saved(Stage stage, SavepointBook.@Nullable Bridged bridged) {
         List<Lane> own = lanes.stream()

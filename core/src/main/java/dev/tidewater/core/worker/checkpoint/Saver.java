@@ -149,7 +149,9 @@ public final class Saver {
         }
         if (Checkpointer.hasSucceeded(begun.stored(), lane)) {
             SaveOrder order = runner.saveOrder();
-return order != null && order.stops() && !order.pauses() ? begun.record().with(outlet.lastSent()) : begun.record();
+            return order != null && order.stops() && !order.pauses()
+                    ? begun.record().with(outlet.lastSent())
+                    : begun.record();
         }
         storing = null; // The damaged bin is loaded again, and cut again.
         return null;

@@ -1,6 +1,5 @@
 package dev.tidewater.core.worker.output;
 
-import dev.tidewater.core.log.Sighting;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.bin.Output;
 import dev.tidewater.core.ledger.LaneLedger;
@@ -11,6 +10,7 @@ import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Channel;
@@ -264,11 +264,13 @@ public final class Outlet {
     }
 
     /// The last batch that has been acknowledged in each sink that has had any.
-public List<Sighting> lastSent() {
-return stage.sinks(lane.index()).stream().flatMap(sink -> log.appender(sink).landmark().map(last -> new Sighting(sink, last)).stream()).toList();
-}
+    public List<Sighting> lastSent() {
+        return stage.sinks(lane.index()).stream()
+                .flatMap(sink -> log.appender(sink).landmark().map(last -> new Sighting(sink, last)).stream())
+                .toList();
+    }
 
-public List<SinkProbe> probes() {
+    public List<SinkProbe> probes() {
         return List.of(probes);
     }
 

@@ -15,8 +15,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/// The losses after which a job is not yet exact.
-class OpenLossBugsTest {
+/// A sink loses records that are old, in its middle, or just before later ones.
+class SinkLossTest {
     private static final int BEYOND_ALL_POINTS = 1_500;
 
     private final Scene scene = new Scene(Setup.standard(1, 1).withStandbys(0).withInputRetention(86_400_000));
