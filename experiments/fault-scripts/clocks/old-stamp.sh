@@ -16,10 +16,10 @@ set_clock +0 broker
 set_clock +0 others
 # Release 0.5.0 has no such setting, and only the short reach.
 case $("$TW" --version) in *0.5.0*) reach= ;; *) reach=--set=restore-point-reach=0s ;; esac
-on_clock broker create --set input-retention=160s $reach
+on_clock broker create --brokers 1 --set input-retention=160s $reach
 kill_nodes 'worker|coordinator'
 on_clock others tw up > /dev/null || broken "up on the other clock"
-send 55
+send 90
 early=$(offset -1)
 set_clock +1h broker
 send 3
@@ -28,8 +28,8 @@ send 2
 stepped=$(date +%s)
 [ "$(offset "$((stepped + 1800))000")" -ge "$early" ] || broken "no record has a future stamp"
 send 80
-for _ in $(seq 30); do is_old || send 2; done
-is_old || broken "no input was trimmed, or a point from before the first step is still kept"
+for _ in $(seq 60); do is_old || send 2; done
+is_old || broken "no input was trimmed, or a point from before the first step is still kept: $(offset -2), $stepped, $(tw status)"
 tw status | grep -q set-time-back && broken "the first step moved the time"
 
 for nodes in broker others; do set_clock +1d $nodes; done

@@ -1,10 +1,12 @@
 package dev.tidewater.sim;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.logbook.RestorePoint;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.resize.Sizes;
 import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Janitor;
@@ -13,9 +15,10 @@ import dev.tidewater.sim.cluster.Resizer;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.fault.Archivist;
 import dev.tidewater.sim.invariant.Standing;
-import dev.tidewater.testing.KnownBug;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -32,12 +35,13 @@ class FormerLayoutTest {
     private Cluster successor;
     private long sourceEnd;
 
-    @BeforeEach
-    void resize() {
+    /// @param leapMs by how much all clocks leap just before
+    private void resize(long leapMs) {
         scene.pass(15);
         scene.send("key", "a");
         scene.pass(10);
         sourceEnd = scene.source.end();
+        scene.world.scheduler().stepWallClocks(leapMs);
         scene.send("key", "b");
 
         Resizer resizer = new Resizer(scene.cluster, next -> Janitor.employ(next, _ -> {}));
@@ -58,6 +62,7 @@ class FormerLayoutTest {
 
     @Test
     void theJobGoesBackToItWithinTheRetention() {
+        resize(0);
         scene.pass(RETENTION_S - 15);
         scene.world.brokers().goBack(scene.source, sourceEnd);
         scene.pass(2 * RETENTION_S);
@@ -74,8 +79,8 @@ class FormerLayoutTest {
     }
 
     @Test
-    @KnownBug(id = "splice-4", failsWith = "no restore point from before the loss")
     void aReplayThatDiffersRightAfterTheTakeoverGoesBackToIt() {
+        resize(0);
         scene.await(() -> scene.output().size() == 3);
         successor.workers().forEach(Node::kill);
         zeros = "0";
@@ -85,10 +90,39 @@ class FormerLayoutTest {
         var answer = requireNonNull(successor.leader()).acceptLosses(Recovery.GO_BACK);
         scene.await(answer::isDone);
         assertThat(answer.exceptionNow()).hasMessageContaining("going back to its layout");
+        scene.pass(12);
+        scene.acceptLosses();
+        assertThat(standing()).endsWith("b 02", "c 03").hasSize(3);
+    }
+
+    @Test
+    void soDoesSettingBackALeapFromBeforeThen() {
+        resize(86_400_000);
+        scene.send("key", "d");
+        scene.pass(3);
+        scene.world.scheduler().stepWallClocks(-86_400_000);
+        scene.pass(15);
+        long presentMs = scene.world.scheduler().wallMs();
+        long firstAhead = scene.source.records().stream()
+                .filter(record -> record.timestampMs() > presentMs)
+                .findFirst()
+                .orElseThrow()
+                .offset();
+
+        var answer = requireNonNull(successor.leader())
+                .setTimeBack(presentMs, Map.of(new LaneId(0, 0), firstAhead), Set.of());
+        scene.await(answer::isDone);
+        assertThat(answer.exceptionNow()).hasMessageContaining("finish that with `tidewater accept-loss");
+        scene.pass(12);
+        scene.acceptLosses();
+
+        assertThat(standing()).containsExactly("a 1", "b 2", "c 3", "d 4");
+        assertThat(scene.problems()).noneMatch(problem -> problem.contains("set-time-back"));
     }
 
     @Test
     void itsInputIsTrimmedAfterTheRetention() {
+        resize(0);
         scene.pass(RETENTION_S - 15);
         assertThat(requireNonNull(successor.leader()).needs().keepsLayout(1)).isTrue();
         assertThat(scene.source.start()).isZero();
@@ -97,5 +131,13 @@ class FormerLayoutTest {
         assertThat(requireNonNull(successor.leader()).needs().keepsLayout(1)).isFalse();
         assertThat(scene.world.logbook().entries()).noneMatch(RestorePoint.class::isInstance);
         assertThat(scene.source.start()).isGreaterThan(sourceEnd);
+    }
+
+    private List<String> standing() {
+        Standing standing = new Standing(scene.leader().outputCounts(), scene.world.brokers());
+        return scene.sink.records().stream()
+                .filter(record -> standing.of(scene.sink.name(), record.offset()) == Standing.Verdict.STANDS)
+                .map(record -> new String(requireNonNull(record.payload().value()), UTF_8))
+                .toList();
     }
 }

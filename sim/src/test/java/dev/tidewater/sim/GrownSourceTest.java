@@ -26,17 +26,31 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Tag("slow")
 class GrownSourceTest {
     @ParameterizedTest
-    @CsvSource({"1, 0", "2, 12000", "3, 12000"})
-    void aRestoredJobGoesOnFromBeforeTheirFirstRecord(long seed, long afterMs) throws IOException {
+    @CsvSource({"1, 0, true", "2, 12000, false", "3, 12000, true"})
+    void aRestoredJobGoesOnFromBeforeTheirFirstRecord(long seed, long afterMs, boolean hasLaterCheckpoint)
+            throws IOException {
         try (ResizeLossScene scene = new ResizeLossScene(seed, 1_000)) {
             scene.passMs(afterMs);
             scene.addPartitions();
             scene.passMs(3_000);
             assertThat(scene.problems()).contains("the source in was given more partitions");
-            assertThat(scene.accept(scene.keepState()))
-                    .hasValueSatisfying(why -> assertThat(why).contains("cannot be kept"));
+            if (hasLaterCheckpoint) {
+                assertThat(scene.accept(scene.keepState()))
+                        .hasValueSatisfying(why -> assertThat(why).contains("cannot be kept"));
+            }
             assertThat(scene.accept(Recovery.GO_BACK)).isEmpty();
+            scene.replace();
+            scene.demandRight();
+        }
+    }
 
+    @Test
+    void soDoesOneThatHasKeptCheckpointsFromBeforeThat() throws IOException {
+        try (ResizeLossScene scene = new ResizeLossScene(2, 1_000)) {
+            scene.passMs(12_000);
+            scene.addPartitions();
+            scene.passMs(3_000);
+            assertThat(scene.accept(scene.keepState())).isEmpty();
             scene.replace();
             scene.demandRight();
         }

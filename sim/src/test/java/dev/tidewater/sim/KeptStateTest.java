@@ -5,16 +5,24 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.coordinator.losses.Recovery.KeepState;
+import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Migration;
+import dev.tidewater.core.wire.Block;
+import dev.tidewater.core.wire.ExchangeValue;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.world.Scheduler;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -80,6 +88,51 @@ class KeptStateTest {
             scene.acceptLosses(KeepState.parse("in=start"));
 
             assertThat(scene.output()).containsExactly("a 1", "b 2", "c 3");
+        }
+    }
+
+    /// The total is put in by hand, as if one worker had had all four bins just before their checkpoints.
+    @Test
+    void aTotalThatKeptBinsShareWithOthersIsGivenUpOnlyByName() {
+        try (Scene scene = Scene.inLaterStage(SETUP, Scene::count)) {
+            LaneLedger ledger = scene.watchLedger();
+            SimPartition exchange = scene.world.input(new LaneId(1, 0));
+            send(scene, "a", 15);
+            long end = scene.source.end();
+            for (int second = 0; second < CHECKPOINTED; second++) {
+                send(scene, "lost", 1);
+            }
+            scene.world.brokers().goBack(scene.source, end);
+            scene.pass(10);
+            scene.cluster.workers().forEach(Node::kill);
+            long newestMs = ledger.footing()
+                    .checkpoints()
+                    .mapToLong(each -> each.timeMs())
+                    .max()
+                    .orElseThrow();
+            ByteWriter cause = new ByteWriter();
+            new Block(0, 0, 4).writeCause(cause, Slice.of(new byte[1]));
+            ByteWriter total = new ByteWriter();
+            ExchangeValue.writeHead(total, ExchangeValue.TOTAL, newestMs, new Slice().set(cause));
+            exchange.produce(
+                    new Stored.Payload(new byte[1], new Slice().set(total).toArray(), Map.of()));
+            scene.pass(1);
+
+            assertThatThrownBy(() -> scene.acceptLosses(KeepState.parse("in=end")))
+                    .hasMessageEndingWith("--give-up " + exchange);
+        }
+    }
+
+    @Test
+    void soAreCopiesFromBeforeAMigration() {
+        Migration migration = new Migration(0, Map.of("job.bridge.in", List.of(5L)), Map.of());
+        try (Scene scene = Scene.bridged(SETUP, Formats.FIRST, migration)) {
+            SimPartition home = scene.world.input(new LaneId(0, 0));
+            send(scene, "a", CHECKPOINTED);
+            scene.world.brokers().goBack(home, 0);
+            scene.pass(10);
+
+            assertThatThrownBy(() -> scene.acceptLosses(KeepState.parse(""))).hasMessageEndingWith("--give-up " + home);
         }
     }
 

@@ -211,13 +211,20 @@ final class ResizeLossScene implements AutoCloseable {
                 savepoint.id(),
                 savepoint.job().timeMs(),
                 Restoration.FirstState.NONE,
-                9,
+                Math.max(9, job().recorded().spec().incarnation() + 1),
                 List.of(),
                 List.of(),
                 List.of(),
                 List.of(),
                 Restoration.Inheritance.NONE);
-        JobSpec spec = new JobSpec(lanes, 2 * lanes, 1, 3, "another", Map.of("outside", bridged)).restoredBy(start);
+        JobSpec spec = new JobSpec(
+                        lanes,
+                        2 * lanes,
+                        1,
+                        3,
+                        job().recorded().spec().secret().equals("another") ? "a third" : "another",
+                        Map.of("outside", bridged))
+                .restoredBy(start);
         former = new Cluster(first.restored(new Layout(first.layout().graph(), spec), savepoint, succession));
         former.world()
                 .logbook()

@@ -54,14 +54,14 @@ class RestoreLossTest {
     }
 
     @Test
-    @KnownBug(id = "lanes-2", failsWith = "cannot be kept")
     void aGrownSourceHasAWayOnWithoutAnyPoint() throws IOException {
         try (ResizeLossScene scene = new ResizeLossScene(2, 1_000)) {
             loseSavedInput(scene);
             scene.addPartitions();
             scene.passMs(3_000);
-
             scene.keepAtAnyCost();
+            scene.replace();
+            scene.demandRight();
         }
     }
 

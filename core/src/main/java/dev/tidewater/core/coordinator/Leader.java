@@ -540,7 +540,7 @@ public final class Leader {
 
     /// See [Coordinator#setTimeBack].
     CompletableFuture<List<Loss>> setTimeBack(long presentMs, Map<LaneId, Long> firstAhead, Set<String> givenUp) {
-        return losses.accept(Leaps.find(context, lanes.values(), loads::aheadMs, presentMs, firstAhead, givenUp));
+        return losses.acceptHere(Leaps.find(context, lanes.values(), loads::aheadMs, presentMs, firstAhead, givenUp));
     }
 
     Upgrader upgrader() {

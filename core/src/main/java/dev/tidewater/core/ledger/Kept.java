@@ -70,6 +70,25 @@ public record Kept(
         }
     }
 
+    /// Whether a record is a total to which kept bins have added, and also bins that will compute their part again.
+    public static boolean isSharedTotal(LogRecord record, List<Sent> sent) {
+        try {
+            ExchangeValue value = Control.isIn(record) ? null : new ExchangeValue().read(record.value());
+            if (value == null || !Block.isIn(value.cause)) {
+                return false;
+            }
+            Block senders = Block.read(value.cause);
+            BinSet kept = sent.stream()
+                    .filter(some -> some.hasPartIn(senders, value.timeMs))
+                    .map(Sent::bins)
+                    .reduce(BinSet.EMPTY, BinSet::union);
+            return !kept.isEmpty()
+                    && !IntStream.range(senders.first(), senders.end()).allMatch(kept::contains);
+        } catch (IndexOutOfBoundsException | IllegalStateException _) {
+            return false; // Tidewater did not write it.
+        }
+    }
+
     private boolean sparesCopy(LogRecord record) {
         Slice header = record.header(ORIGIN_HEADER);
         Origin origin = header == null ? null : Origin.claimedBy(header);

@@ -1,5 +1,6 @@
 package dev.tidewater.core.logbook;
 
+import dev.tidewater.core.model.LaneId;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,6 @@ public interface LogbookStore {
     /// Completes when no entry has that name.
     CompletableFuture<?> delete(Logbook.Entry entry);
 
-    /// Whether the store has the files of a point's checkpoints, with the right bytes. It reads all of them.
-    CompletableFuture<Boolean> hasFiles(RestorePoint point);
+    /// The lanes in which a point's checkpoints lack a file, or have wrong bytes. It reads all of them.
+    CompletableFuture<List<LaneId>> damagedLanes(RestorePoint point);
 }

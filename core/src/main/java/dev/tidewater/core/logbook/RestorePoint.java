@@ -7,6 +7,7 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -72,5 +73,24 @@ public record RestorePoint(
     /// The same checkpoints under a later seal.
     public RestorePoint under(Seal later) {
         return new RestorePoint(later, footings, proven);
+    }
+
+    /// The same with one lane's checkpoints from an earlier point.
+    public RestorePoint with(LaneId lane, RestorePoint earlier) {
+        List<Footing> stage = new ArrayList<>(footings.get(lane.stage()));
+        stage.set(lane.index(), earlier.footing(lane).withRejectionsOf(footing(lane)));
+        List<List<Footing>> all = new ArrayList<>(footings);
+        all.set(lane.stage(), stage);
+        return new RestorePoint(seal, all, proven);
+    }
+
+    /// Whether that would repeat all of the lane's past.
+    public boolean canTake(LaneId lane, RestorePoint earlier) {
+        return earlier.id().compareTo(id()) < 0
+                && earlier.id().acceptances() == id().acceptances()
+                && lane.stage() < earlier.footings.size()
+                && !footing(lane)
+                        .rejections()
+                        .lacksSomeSince(earlier.footing(lane).rejections());
     }
 }

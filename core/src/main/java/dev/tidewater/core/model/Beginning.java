@@ -1,11 +1,14 @@
 package dev.tidewater.core.model;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidewater.core.savepoint.SavepointSchedule;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// How a restored job begins, where it does not simply go on at the savepoint's time. Inputs go by their topics.
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /// @param moved the inputs that are other topics than the savepoint's job read under their names
 /// @param resent those of them whose waiting records are left out, since the operator is asked to send them again
 /// @param movedTables the shared tables that have rows from another topic, by this restore or an earlier one
+/// @param replaced the ids of the jobs that it has replaced on this Kafka, by this restore or earlier ones
 /// @param schedule the one that it has taken over, if any
 public record Beginning(
         Map<String, List<Long>> timesMs,
@@ -23,22 +27,33 @@ public record Beginning(
         List<String> moved,
         List<String> resent,
         List<String> movedTables,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> replaced,
+
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SavepointSchedule schedule) {
-    public static final Beginning USUAL = new Beginning(Map.of(), Map.of(), List.of(), List.of(), List.of(), null);
+    public static final Beginning USUAL =
+            new Beginning(Map.of(), Map.of(), List.of(), List.of(), List.of(), List.of(), null);
 
     public Beginning with(@Nullable SavepointSchedule kept) {
-        return new Beginning(timesMs, earlyBefore, moved, resent, movedTables, kept);
+        return new Beginning(timesMs, earlyBefore, moved, resent, movedTables, replaced, kept);
+    }
+
+    /// The same for a job that replaces one with this id and beginning.
+    public Beginning replacing(String id, Beginning its) {
+        List<String> all = Stream.concat(its.replaced.stream(), Stream.of(id)).toList();
+        return new Beginning(timesMs, earlyBefore, moved, resent, movedTables, all, schedule);
     }
 
     Beginning withEarlyBefore(Map<String, List<Long>> offsets) {
-        return new Beginning(timesMs, offsets, moved, resent, movedTables, schedule);
+        return new Beginning(timesMs, offsets, moved, resent, movedTables, replaced, schedule);
     }
 
     /// What still holds after a resize, or null if nothing does.
     public @Nullable Beginning lasting() {
-        return movedTables.isEmpty()
+        return movedTables.isEmpty() && replaced.isEmpty()
                 ? null
-                : new Beginning(Map.of(), Map.of(), List.of(), List.of(), movedTables, null);
+                : new Beginning(Map.of(), Map.of(), List.of(), List.of(), movedTables, replaced, null);
     }
 
     /// The latest time that any key of one of an input's lanes had reached, or 0 if the input has no times of its own.

@@ -197,6 +197,7 @@ public record Handover(
                         .filter(this::isMovedTable)
                         .sorted()
                         .toList(),
+                List.of(),
                 null);
     }
 

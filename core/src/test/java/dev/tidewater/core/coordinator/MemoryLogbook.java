@@ -3,6 +3,7 @@ package dev.tidewater.core.coordinator;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.LogbookStore;
 import dev.tidewater.core.logbook.RestorePoint;
+import dev.tidewater.core.model.LaneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,8 +45,8 @@ final class MemoryLogbook implements LogbookStore {
     }
 
     @Override
-    public CompletableFuture<Boolean> hasFiles(RestorePoint point) {
-        return CompletableFuture.completedFuture(true);
+    public CompletableFuture<List<LaneId>> damagedLanes(RestorePoint point) {
+        return CompletableFuture.completedFuture(List.of());
     }
 
     @Override

@@ -146,7 +146,7 @@ public final class JobRestore implements AutoCloseable {
             demandSame(job, code, config);
             StoreClaim.claim(job.store(config), job.id());
             keepCopy(job, config);
-            retireFormer(job, topics, progress);
+            retireFormer(job, config, topics, progress);
             return Optional.of(job);
         } catch (RestoreRefusedException e) {
             throw new UserError(String.valueOf(e.getMessage()), e);
@@ -159,8 +159,7 @@ public final class JobRestore implements AutoCloseable {
     private void keepCopy(JobRecord job, Config config) throws IOException {
         if (former != null && job.spec().incarnation() > 1 && job.wiring() == null) {
             try (CheckpointStore store = CheckpointStore.attach(job.store(config))) {
-                new StoredAmendments(store)
-                        .keepRestored(new RestoredRecord.Copy(former.job().id(), job));
+                new StoredAmendments(store).keepRestored(new RestoredRecord.Copy(job));
             }
         }
     }
@@ -258,12 +257,17 @@ public final class JobRestore implements AutoCloseable {
         new SharedTables(topics, layout).restore(savepoint, progress);
         noteStart(layout, handover, topics, storeOf(config));
         SavepointSchedule schedule = scheduleAfter(old, progress);
+        Restoration completed = handover.completed(layout, state.get(), schedule);
+        if (replaced != null) {
+            completed = completed.with(requireNonNull(completed.beginning())
+                    .replacing(replaced.id(), replaced.spec().beginning()));
+        }
         JobSpec spec = layout.spec()
                 .withOthersTopics(othersTopics)
                 .loading(fresh(JobCreation.loadedEnds(layout.graph(), topics), layout, handover))
                 .withHistoryEnds(
                         fresh(JobCreation.endsOf(layout.spec().startOffsets().keySet(), topics), layout, handover))
-                .restoredBy(handover.completed(layout, state.get(), schedule));
+                .restoredBy(completed);
         JobRecord draft = new JobRecord(
                 JobRecord.VERSION,
                 UUID.randomUUID().toString(),
@@ -349,7 +353,8 @@ public final class JobRestore implements AutoCloseable {
     }
 
     /// Deletes the topics that only the replaced job used, which nothing would trim any more.
-    private void retireFormer(JobRecord job, Topics topics, Consumer<String> progress) {
+    private void retireFormer(JobRecord job, Config config, Topics topics, Consumer<String> progress)
+            throws IOException {
         if (former == null || job.spec().incarnation() == 1) {
             return;
         }
@@ -361,6 +366,9 @@ public final class JobRestore implements AutoCloseable {
                 .filter(topic -> !TopicClaims.isUsers(old, topic))
                 .forEach(topic -> known.computeIfAbsent(topic.name(), recorded::get));
         known.keySet().removeAll(job.topics().keySet());
+        try (CheckpointStore store = CheckpointStore.attach(job.store(config))) {
+            new StoredAmendments(store).keepReplacedTopics(known);
+        }
         List<String> own = StoredAmendments.leftOf(known, topics);
         try {
             new TopicSetup(topics).delete(own);
@@ -369,9 +377,11 @@ public final class JobRestore implements AutoCloseable {
         }
     }
 
-    /// Those that its resizes have made or left.
+    /// Those that its resizes have made or left, and those of the jobs that it replaced.
     private static Map<String, TopicIdentity> topicsOfOtherLayouts(JobRecord old, Consumer<String> progress) {
-        if (old.spec().resizing() == null && old.ofSuccessor().isEmpty()) {
+        if (old.spec().resizing() == null
+                && old.ofSuccessor().isEmpty()
+                && old.spec().beginning().replaced().isEmpty()) {
             return Map.of();
         }
         try (CheckpointStore store = CheckpointStore.attach(old.store())) {

@@ -29,12 +29,11 @@ import org.slf4j.LoggerFactory;
 public final class RestoredRecord {
     private static final Logger LOG = LoggerFactory.getLogger(RestoredRecord.class);
 
-    /// @param replaced the id of the job whose record it has replaced
-    record Copy(String replaced, JobRecord job) {}
+    record Copy(JobRecord job) {}
 
     private RestoredRecord() {}
 
-    /// Gives Kafka the record of the job in the configured store again, if it has gone back to the replaced job's.
+    /// Gives Kafka the record of the job in the configured store again, if it has gone back to a replaced job's.
     ///
     /// @param seen the one that Kafka has
     /// @return the one that Kafka has afterwards
@@ -53,7 +52,9 @@ public final class RestoredRecord {
     public static JobRecord regain(JobRecord seen, String store, Config config, Topics topics) throws IOException {
         Optional<Copy> copy;
         try (CheckpointStore files = CheckpointStore.attach(store)) {
-            copy = new StoredAmendments(files).findRestored().filter(found -> found.replaced.equals(seen.id()));
+            copy = new StoredAmendments(files)
+                    .findRestored()
+                    .filter(found -> found.job.spec().beginning().replaced().contains(seen.id()));
         }
         if (copy.isEmpty()) {
             return seen;

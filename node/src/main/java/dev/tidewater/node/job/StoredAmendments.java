@@ -70,6 +70,11 @@ public record StoredAmendments(CheckpointStore store) {
         PackedJson.put(store, FOLDER, topicsOf(incarnation), new OwnTopics(topics));
     }
 
+    /// The same for the jobs that this one has replaced, whose topics come back if Kafka does.
+    void keepReplacedTopics(Map<String, TopicIdentity> topics) throws IOException {
+        keepOwnTopics(0, topics);
+    }
+
     List<String> ownTopicsLeft(int incarnation, Topics kafka) throws IOException {
         return leftOf(topicsIn(topicsOf(incarnation)), kafka);
     }

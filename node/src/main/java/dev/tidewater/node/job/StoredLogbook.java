@@ -185,15 +185,17 @@ public final class StoredLogbook implements LogbookStore {
     }
 
     @Override
-    public CompletableFuture<Boolean> hasFiles(RestorePoint point) {
+    public CompletableFuture<List<LaneId>> damagedLanes(RestorePoint point) {
         List<LaneId> lanes = point.lanes();
         Sweeper sweeper = new Sweeper(store, lanes.size(), new SystemClock(), 0);
         return persist(() -> lanes.stream()
                 .gather(Gatherers.mapConcurrent(
                         Sweeper.LANES_AT_ONCE,
-                        (LaneId lane) ->
-                                sweeper.hasFiles(lane, point.footing(lane).stored())))
-                .allMatch(Boolean::booleanValue));
+                        (LaneId lane) -> Optional.of(lane)
+                                .filter(_ -> !sweeper.hasFiles(
+                                        lane, point.footing(lane).stored()))))
+                .flatMap(Optional::stream)
+                .toList());
     }
 
     Logbook.Entry writeNow(Logbook.Entry entry) {

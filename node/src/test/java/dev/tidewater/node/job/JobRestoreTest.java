@@ -49,7 +49,6 @@ import dev.tidewater.state.savepoint.SavepointManifest;
 import dev.tidewater.state.savepoint.SavepointWriter;
 import dev.tidewater.state.savepoint.ShareWriter;
 import dev.tidewater.state.store.CheckpointStore;
-import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -304,7 +303,6 @@ class JobRestoreTest {
     }
 
     @Test
-    @KnownBug(id = "witness-5", failsWith = "was created otherwise")
     void twoRestoresThatKafkaHasLostAreRegained() throws IOException {
         Config config = config("twice", "List");
         JobRecord first = JobCreation.ensure(config, _ -> {});
@@ -317,6 +315,11 @@ class JobRestoreTest {
 
         var _ = job.amend(kafka, _ -> first);
         assertThat(JobCreation.ensure(config, _ -> {})).isEqualTo(job);
+        try (CheckpointStore store = CheckpointStore.attach(config.store())) {
+            assertThat(new StoredAmendments(store).topicsOfAllLayouts())
+                    .as("what `delete` looks for")
+                    .containsEntry("twice.ledger", first.topics().get("twice.ledger"));
+        }
     }
 
     @Test

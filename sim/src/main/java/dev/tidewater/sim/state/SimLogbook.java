@@ -6,6 +6,7 @@ import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.LogbookStore;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.model.Json;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.sim.world.Actor;
 import dev.tidewater.sim.world.Network;
 import dev.tidewater.sim.world.Scheduler;
@@ -111,12 +112,13 @@ public final class SimLogbook {
             }
 
             @Override
-            public CompletableFuture<Boolean> hasFiles(RestorePoint point) {
+            public CompletableFuture<List<LaneId>> damagedLanes(RestorePoint point) {
                 return call(
                         actor,
                         () -> point.lanes().stream()
-                                .allMatch(lane ->
-                                        store.hasFiles(lane, point.footing(lane).stored())),
+                                .filter(lane -> !store.hasFiles(
+                                        lane, point.footing(lane).stored()))
+                                .toList(),
                         new CompletableFuture<>());
             }
 

@@ -285,24 +285,28 @@ final class Acceptance {
                 own.isWhole() ? new Here(own) : wayBack(losses, damage, remains).orElse(new Here(own));
         if (way instanceof Here) {
             FormerValues.demand(
-                    own.outcome().abandoned(), lookout.compactedToMs(), leapMs(own), recovery.givenUp(), remains);
+                    own.outcome().abandoned(),
+                    lookout.compactedToMs(),
+                    leapMs(own, damage),
+                    recovery.givenUp(),
+                    remains);
         }
         return way;
     }
 
     /// How far the clocks may have been ahead at most, given that the lanes leapt after the point.
-    private long leapMs(Resumption resumption) {
+    private long leapMs(Resumption resumption, Damage damage) {
         RestorePoint point = resumption.point();
         if (!(recovery instanceof Recovery.SetBack word) || point == null) {
-            return 0;
+            // An `accept-loss` that finishes a `set-time-back` does not know the leap's size.
+            return damage.hasLeap() ? context.clock().wallMs() : 0;
         }
         long sinceMs = Math.max(point.takenMs(), context.layout().spec().startMs());
         return word.reachedMs() - Math.min(sinceMs, context.clock().wallMs());
     }
 
-    /// A divergence names bins and offsets that only this layout has.
     private Optional<Way> wayBack(List<Logbook.Found> losses, Damage damage, Remains remains) {
-        if (!(recovery instanceof Recovery.GoBack) || damage.hasDivergence() || !remains.isCertain()) {
+        if (recovery instanceof Recovery.KeepState || !remains.isCertain()) {
             return Optional.empty();
         }
         List<JobVersion> upgrades = Collections.max(

@@ -2,6 +2,7 @@ package dev.tidewater.core.coordinator.losses;
 
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.ledger.Kept;
+import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.Outcome;
@@ -33,6 +34,9 @@ sealed interface Basis permits PointBasis, KeptBasis {
     default @Nullable Kept kept(LaneId lane) {
         return null;
     }
+
+    /// Null unless the replay [Damage#stops].
+    Rollback.@Nullable Stop stop(LaneId lane);
 
     /// See [Outcome#givenUp].
     default List<Partition> givenUp() {

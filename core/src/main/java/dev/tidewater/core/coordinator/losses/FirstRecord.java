@@ -2,6 +2,7 @@ package dev.tidewater.core.coordinator.losses;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tidewater.core.ledger.Kept;
 import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogGapException;
@@ -14,6 +15,7 @@ import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.RecordPrint;
 import dev.tidewater.core.wire.RollbackHeader;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +56,9 @@ final class FirstRecord {
 
     /// The copy of a record that another lane of the source has had since a time.
     record CopySince(int lane, long timeMs) implements Kind {}
+
+    /// See [Kept#isSharedTotal].
+    record SharedTotal(List<Kept.Sent> sent) implements Kind {}
 
     record Question(Partition partition, Offsets among, Kind kind) {}
 
@@ -98,6 +103,7 @@ final class FirstRecord {
         Origin origin = originOf(record);
         return switch (question.kind()) {
             case Any _ -> true;
+            case SharedTotal(var sent) -> Kept.isSharedTotal(record, sent);
             case Original _ -> record.header(ORIGIN_HEADER) == null && !Control.isIn(record);
             case CopySince(int lane, long timeMs) ->
                 origin != null && origin.lane().index() == lane && origin.timeMs() >= timeMs;

@@ -6,6 +6,7 @@ import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.ledger.Kept;
+import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
@@ -196,7 +197,8 @@ final class KeptBasis implements Basis {
     /// Other lanes count on all records before the seal, so a lane that has lost some must have them in its state.
     private boolean isPossible() {
         PointBasis point = requireNonNull(back);
-        return (!lost.damage().hitsTables() || point.holds(layout.tableLog()::equals))
+        return point.precedesStop()
+                && (!lost.damage().hitsTables() || point.holds(layout.tableLog()::equals))
                 && point.readLanes()
                         .allMatch(lane -> isWhole(lane)
                                 || newest(lane)
@@ -226,14 +228,42 @@ final class KeptBasis implements Basis {
         Stage stage = stageOf(lane);
         if (stage.kind() == Stage.Kind.EXCHANGE) {
             return (isDamaged(lane) && !sentByKept(stage).isEmpty())
-                    || (!keptStarts(lane).isEmpty()
-                            && (followsLostInput(stage) || lost.damage().hitsTables()));
+                    || ((followsLostInput(stage) || lost.damage().hitsTables())
+                            && (!keptStarts(lane).isEmpty() || hasSharedTotal(lane)));
         }
         return stage.kind() == Stage.Kind.SOURCE
                 && (keptStarts(lane).stream().anyMatch(start -> mayHoldEarlyCopy(lane, start.current()))
+                        || precedesMigration(lane)
                         || (isDamaged(lane)
                                 && forwardsAgain(stage)
                                 && lanesOf(stage).anyMatch(this::lacksVersions)));
+    }
+
+    /// A total that kept bins share with others stays whole, and so holds results that the others may now change.
+    private boolean hasSharedTotal(LaneId lane) {
+        Partition input = inputOf(lane);
+        if (back == null
+                || sendersTo(stageOf(lane))
+                        .flatMap(this::lanesOf)
+                        .noneMatch(sender -> !keptStarts(sender).isEmpty()
+                                && newest(sender).starts().size() > 1)) {
+            return false;
+        }
+        long unchangedTo = lost.points().stream()
+                .map(point -> new PointBasis(point, lost.damage(), remains))
+                .filter(point -> point.holds(lost.damage()::hasGoneBack))
+                .mapToLong(point -> point.keepOffset(input))
+                .reduce(sealedTo(lane), Math::max);
+        return remains.first(input, unchangedTo, new FirstRecord.SharedTotal(sentByKept(stageOf(lane))))
+                        .offset()
+                < remains.end(input);
+    }
+
+    /// New copies at the offsets of release 0.1.0's would count on arrival, as those did.
+    private boolean precedesMigration(LaneId home) {
+        return isDamaged(home)
+                && layout.hasSourceTime(stageOf(home))
+                && remains.end(inputOf(home)) < layout.sourceTimeFrom(home);
     }
 
     /// That is a copy of a record which came after its partition's loss, made before the loss was noticed. A forwarder
@@ -297,6 +327,15 @@ final class KeptBasis implements Basis {
         return layout.lanes().stream().anyMatch(home -> logs.copiesTo(inputOf(home)) && isRemade(home))
                 ? footing.withBridged(Progress.NONE)
                 : footing;
+    }
+
+    /// A bridge's newest progress may be from after the stop, and a point's holds only if its source has had no loss.
+    @Override
+    public Rollback.@Nullable Stop stop(LaneId lane) {
+        if (back != null && !lost.hitsSourceOf(stageOf(lane))) {
+            return back.stop(lane);
+        }
+        return lost.damage().stops() ? new Rollback.Stop(lost.damage().stopMs(), Progress.NONE, 0) : null;
     }
 
     /// Whether a source's lane needs all of its later copies again.

@@ -19,24 +19,28 @@ final class LeapBasis {
     ///
     /// @throws CompletionException if it has neither
     static PointBasis choose(List<RestorePoint> newestFirst, List<Lane> lanes, Damage damage, Remains remains) {
-        long presentMs = damage.leaps()
-                .mapToLong(leap -> requireNonNull(leap.ceilingMs()))
-                .min()
-                .orElseThrow();
         List<RestorePoint> candidates = Stream.concat(
-                        newestFirst.stream().filter(point -> isNoLaterThan(point, presentMs)),
+                        newestFirst.stream().filter(point -> precedesLeaps(point, damage)),
                         JobStart.asPoint(damage.layout(), lanes).stream())
                 .toList();
         try {
             return PointBasis.choose(candidates, damage, remains);
         } catch (CompletionException e) {
-            throw e.getCause() != null
-                    ? e
-                    : new CompletionException(
-                            "no restore point from before the leap is left, and the job cannot be computed again from"
-                                    + " its start. Nothing has been changed. See `tidewater savepoint offline --help` for another way back",
-                            e);
+            if (e.getCause() != null) {
+                throw e;
+            }
         }
+        throw new CompletionException(
+                "no restore point from before the leap is left, and the job cannot be computed again from"
+                        + " its start. Nothing has been changed. See `tidewater savepoint offline --help` for another way back",
+                null);
+    }
+
+    static boolean precedesLeaps(RestorePoint point, Damage damage) {
+        return damage.leaps()
+                .mapToLong(leap -> requireNonNull(leap.ceilingMs()))
+                .distinct()
+                .allMatch(presentMs -> isNoLaterThan(point, presentMs));
     }
 
     private static boolean isNoLaterThan(RestorePoint point, long presentMs) {

@@ -10,6 +10,7 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.LogbookStore;
 import dev.tidewater.core.logbook.OutputCount;
+import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.resize.Predecessor;
 import dev.tidewater.core.resize.Resizing;
@@ -149,6 +150,11 @@ final class Lineage {
         return reached;
     }
 
+    /// Those of the layouts that the job can go back to.
+    Stream<RestorePoint> points() {
+        return reachable().stream().flatMap(former -> former.points().stream());
+    }
+
     /// Finds the newest layout with a whole point, or else the oldest with one whose input is whole, as
     /// [PointBasis#choose] does among points. It is null if there is neither.
     ///
@@ -187,7 +193,11 @@ final class Lineage {
         remains.findFilesIn(context.logbook().ofLayout(former.incarnation()), former.points());
         try {
             return PointBasis.choose(
-                    former.points(), new Damage(former.layout(), damage.losses(), true, damage.stopMs()), remains);
+                    former.points().stream()
+                            .filter(point -> LeapBasis.precedesLeaps(point, damage))
+                            .toList(),
+                    new Damage(former.layout(), damage.losses(), true, damage.stopMs()),
+                    remains);
         } catch (CompletionException e) {
             if (e.getCause() != null) {
                 throw e;

@@ -51,6 +51,9 @@ public final class Losses {
 
     private static final String UNDONE = "the job is going back to its layout from before a resize; try again shortly";
 
+    private static final String TO_BE_FINISHED =
+            "the job is going back to its layout from before a resize; finish that with `tidewater accept-loss --yes`";
+
     private record Command(Acceptance acceptance, CompletableFuture<List<Loss>> answer) {}
 
     private final CoordinatorContext context;
@@ -287,7 +290,12 @@ public final class Losses {
                 .map(RestorePoint::keepOffsets)
                 .anyMatch(kept -> inputs.stream()
                         .allMatch(input -> kept.getOrDefault(inputOf(input.lane()), Long.MAX_VALUE) <= input.offset()));
-        if (recovery.equals(Recovery.GO_BACK) && !hasPoint) {
+        boolean hasFormerPoint = ready().lineage()
+                .points()
+                .map(RestorePoint::keepOffsets)
+                .anyMatch(kept -> inputs.stream()
+                        .allMatch(input -> kept.getOrDefault(inputOf(input.lane()), Long.MIN_VALUE) <= input.offset()));
+        if (recovery.equals(Recovery.GO_BACK) && !hasPoint && !hasFormerPoint) {
             throw new RefusedException(
                     RefusedException.Kind.INVALID,
                     "no restore point is known to be from before the input; add --keep-state to go on from the newest checkpoints");
@@ -298,7 +306,20 @@ public final class Losses {
                         lane,
                         BinSet.of(own.stream().mapToInt(ParkedBins.Forced::bin)),
                         own.stream().mapToLong(ParkedBins.Forced::offset).min().orElseThrow()));
-        return accept(recovery);
+        return acceptHere(recovery);
+    }
+
+    /// The same as [#accept], for a command that a former layout could not be given again.
+    public CompletableFuture<List<Loss>> acceptHere(Recovery recovery) {
+        CompletableFuture<List<Loss>> answer = new CompletableFuture<>();
+        var _ = accept(recovery)
+                .handle((losses, failure) -> failure == null
+                        ? answer.complete(losses)
+                        : answer.completeExceptionally(
+                                isUndone
+                                        ? new RefusedException(RefusedException.Kind.INVALID, TO_BE_FINISHED)
+                                        : failure));
+        return answer;
     }
 
     private Partition inputOf(LaneId lane) {

@@ -10,9 +10,11 @@ import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.resize.Splice;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -44,6 +46,11 @@ record PointBasis(RestorePoint point, Damage damage, Remains remains) implements
                 .or(() -> all.reversed().stream()
                         .filter(hasWholeInput.and(PointBasis::hasFiles))
                         .findFirst())
+                .or(() -> all.stream()
+                        .filter(hasWholeInput)
+                        .flatMap(basis -> basis.mendedFrom(newestFirst).stream())
+                        .filter(hasWholeInput)
+                        .min(Comparator.comparing(basis -> !basis.isWhole())))
                 .orElseThrow(() -> all.stream().anyMatch(hasWholeInput)
                         ? refusal(
                                 "the restore points from before the loss need files that are corrupt or gone in the store",
@@ -60,26 +67,44 @@ record PointBasis(RestorePoint point, Damage damage, Remains remains) implements
 
     /// Going back gives up the newer checkpoints for good.
     boolean hasFiles() {
-        return !remains.isCertain() || remains.hasFiles(point);
+        return !remains.isCertain() || remains.damagedLanes(point).isEmpty();
     }
 
-    /// A loss that nobody saw breaks no later seal.
+    /// A seal goes with any earlier checkpoints, so each lane whose files are damaged can take older ones.
+    private Optional<PointBasis> mendedFrom(List<RestorePoint> newestFirst) {
+        RestorePoint mended = point;
+        for (LaneId lane : remains.damagedLanes(point)) {
+            Optional<RestorePoint> sound = newestFirst.stream()
+                    .filter(earlier -> point.canTake(lane, earlier)
+                            && !remains.damagedLanes(earlier).contains(lane))
+                    .findFirst();
+            if (sound.isEmpty()) {
+                return Optional.empty();
+            }
+            mended = mended.with(lane, sound.get());
+        }
+        return Optional.of(new PointBasis(mended, damage, remains));
+    }
+
+    /// A loss that nobody saw breaks no later seal. A lane that only a later layout has began after every seal.
     private boolean precedesDivergences() {
         return damage.losses().stream()
-                .filter(lost -> lost.diverged() != null)
+                .filter(lost -> lost.diverged() != null
+                        && readLanes().map(this::inputOf).anyMatch(lost.partition()::equals))
                 .allMatch(
                         lost -> keepOffset(lost.partition()) <= lost.landmark().offset());
     }
 
     /// A bridge's lanes reach the stop after such a seal, since their time is never ahead of the clock.
-    private boolean precedesStop() {
+    boolean precedesStop() {
         return point.takenMs() < damage.stopMs() - Log.SKEW_MS
                 && readLanes()
                         .flatMap(lane -> point.footing(lane).checkpoints())
                         .allMatch(each -> each.latestMs() < damage.stopMs());
     }
 
-    Rollback.@Nullable Stop stop(LaneId lane) {
+    @Override
+    public Rollback.@Nullable Stop stop(LaneId lane) {
         return damage.stops()
                 ? new Rollback.Stop(damage.stopMs(), point.footing(lane).bridged(), keepOffset(inputOf(lane)))
                 : null;

@@ -10,6 +10,7 @@ import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.LogbookStore;
 import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.logbook.RestorePoint;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,7 +35,7 @@ final class Remains {
     private final Map<Sighting, CompletableFuture<Boolean>> areLost = new HashMap<>();
     private final Map<Partition, CompletableFuture<Long>> ends = new HashMap<>();
     private final Map<Partition, Map<Long, CompletableFuture<Optional<Landmark>>>> batches = new HashMap<>();
-    private final Map<List<List<Footing>>, CompletableFuture<Boolean>> files = new HashMap<>();
+    private final Map<List<List<Footing>>, CompletableFuture<List<LaneId>>> files = new HashMap<>();
     private final List<CompletableFuture<?>> unanswered = new ArrayList<>();
     private final Map<FirstRecord.Question, FirstRecord> searches = new LinkedHashMap<>();
     private final Map<Survivors.Question, Survivors> comparisons = new LinkedHashMap<>();
@@ -88,9 +89,9 @@ final class Remains {
         others.forEach(point -> stores.put(point.footings(), store));
     }
 
-    boolean hasFiles(RestorePoint point) {
+    List<LaneId> damagedLanes(RestorePoint point) {
         LogbookStore other = stores.get(point.footings());
-        return answer(files.computeIfAbsent(point.footings(), _ -> points.hasFiles(point, other)), true);
+        return answer(files.computeIfAbsent(point.footings(), _ -> points.damagedLanes(point, other)), List.of());
     }
 
     int partitions(String topic) {

@@ -19,6 +19,7 @@ import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.logbook.Seal;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.LaneLogs;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.state.CheckpointId;
@@ -71,7 +72,7 @@ final class RestorePoints {
 
     private final List<CompletableFuture<?>> deleting = new ArrayList<>();
 
-    private final Map<List<List<Footing>>, CompletableFuture<Boolean>> readings = new HashMap<>();
+    private final Map<List<List<Footing>>, CompletableFuture<List<LaneId>>> readings = new HashMap<>();
 
     private Phase phase = new Resting();
     private @Nullable CompletableFuture<List<Logbook.Entry>> rereading;
@@ -146,10 +147,10 @@ final class RestorePoints {
     /// until [#forgetReadings].
     ///
     /// @param other null unless it is another layout's
-    CompletableFuture<Boolean> hasFiles(RestorePoint point, @Nullable LogbookStore other) {
+    CompletableFuture<List<LaneId>> damagedLanes(RestorePoint point, @Nullable LogbookStore other) {
         return readings.computeIfAbsent(
                 point.footings(),
-                _ -> requireNonNullElse(other, context.logbook()).hasFiles(point));
+                _ -> requireNonNullElse(other, context.logbook()).damagedLanes(point));
     }
 
     void forgetReadings() {

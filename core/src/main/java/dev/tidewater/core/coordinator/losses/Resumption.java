@@ -109,13 +109,15 @@ final class Resumption {
 
     /// The job's start erases nothing here, since no bin that holds lost input goes back.
     private KeptBasis keep(Recovery.KeepState word, List<RestorePoint> usable, List<Lane> lanes) {
-        if (damage.stops()) {
+        Map<LaneId, Footing> newest = new LinkedHashMap<>(presents);
+        newest.replaceAll((_, present) -> present.before(number).withoutPrevious());
+        if (newest.values().stream()
+                .flatMap(Footing::checkpoints)
+                .anyMatch(each -> damage.stops() && each.latestMs() >= damage.stopMs())) {
             throw new CompletionException(
                     "its state has passed over the partitions that were added to a source, so it cannot be kept. Leave out --keep-state, or else start a new job from an earlier savepoint",
                     null);
         }
-        Map<LaneId, Footing> newest = new LinkedHashMap<>(presents);
-        newest.replaceAll((_, present) -> present.before(number).withoutPrevious());
         Stream<RestorePoint> start = JobStart.asPoint(damage.layout(), lanes, newest.values()).stream()
                 .filter(_ -> number == 1);
         return KeptBasis.choose(
@@ -167,7 +169,7 @@ final class Resumption {
                                 unsent(stage),
                                 kept != null && lane.ledger().format() >= Formats.SIXTH ? kept.judgingBlocks() : kept,
                                 announcement(lane.id(), footing, present),
-                                basis instanceof PointBasis back ? back.stop(lane.id()) : null),
+                                basis.stop(lane.id())),
                 doubted.stream().map(Offsets::to).toList(),
                 holdsCounts()
                         ? sinks.stream().map(sink -> remains.firstFrom(sink, 0)).toList()
@@ -214,7 +216,9 @@ final class Resumption {
 
     /// Whether the ledgers' cuts and marks still say what has been sent, except those of bins that have diverged.
     private boolean holdsCounts() {
-        return basis.point() == null && damage.losses().stream().noneMatch(Sighting::hasGoneBack);
+        return basis.point() == null
+                && !damage.stops()
+                && damage.losses().stream().noneMatch(Sighting::hasGoneBack);
     }
 
     /// A ledger may have lost less than the lane's page shows, and is then the newer of the two.
