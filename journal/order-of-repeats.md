@@ -8,8 +8,10 @@ A replay [sends only what a sink lacks](standing-output.md). Such a record could
 | The owner remembers the keys that it has sent. | Not enough. A successor lacks them, and so does the replay after a second loss. |
 | An equal record is sent again if the sink has an earlier output of its key behind it. | Chosen. It needs no new format. |
 
-`SinkPrints` finds such records among the doubted offsets, and `ResentKeys` reads what has been sent since, once for each group of new tenures. Both keep keys as 22 bits of hash.
-A collision costs a repeat that the order did not need, and only in a bin that has sent something again.
+`Descents` finds such records among the doubted offsets, and `ResentKeys` reads what has been sent since, once for each group of new tenures. Both have bounded memory, and so can mistake one key for another.
+That costs a repeat that the order did not need, and only in a bin that has sent something again.
+
+A first version asked only whether the key had any late record, and the bin any lower ordinal behind this one. `going-back/run` showed needless repeats with that, after several losses.
 
 ## Replacements that are lost
 

@@ -24,7 +24,7 @@ With slots, the decision about one output depends only on that output and on off
 more field, `reachedMs`, without which a count from the middle of a replay would look final. They have it only after a rollback. An idle lane then moves its time on every five marks' intervals
 until it has passed the doubted output, which also ended [trimming-1](bugs/trimming-1.md).
 
-Records are now compared by 64 bits of hash over key, value and time. `SinkPrints` keeps 16 bytes for each record instead of eight, because replacements need not be consecutive.
+Records are now compared by 64 bits of hash over key, value and time. `SinkPrints` keeps 20 bytes for each record instead of eight, because replacements need not be consecutive.
 The header and an event's path are unchanged, so nothing was timed.
 
 ## What it costs

@@ -1,5 +1,6 @@
 package dev.tidewater.core.worker.output;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -7,9 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 
-/// The fingerprints of the records in one stretch of a sink, by bin and ordinal. Each record takes 16 bytes.
+/// The fingerprints of the records in one stretch of a sink, by bin and ordinal. Each record takes 20 bytes.
 final class ChunkPrints {
-    interface SeriesVisitor {
+    /// @param place the record's offset within the stretch
+record Found(long print, int place) {}
+
+interface SeriesVisitor {
         void visit(int bin, long firstOrdinal, long lastOrdinal);
     }
 
@@ -17,14 +21,15 @@ final class ChunkPrints {
     private static final class Series {
         long[] ordinals = new long[1];
         long[] prints = new long[1];
-        int count;
+        int[] places = new int[1];
+int count;
 
-        void add(long ordinal, long print) {
+        void add(long ordinal, int place, long print) {
             if (count == ordinals.length) {
                 ordinals = Arrays.copyOf(ordinals, 2 * count);
-                prints = Arrays.copyOf(prints, 2 * count);
+                prints = Arrays.copyOf(prints, 2 * count); places = Arrays.copyOf(places, 2 * count);
             }
-            ordinals[count] = ordinal;
+            ordinals[count] = ordinal; places[count] = place;
             prints[count++] = print;
         }
 
@@ -36,30 +41,23 @@ final class ChunkPrints {
     private final Map<Integer, List<Series>> byBin = new HashMap<>();
 
     /// Takes the records in the order of their offsets.
-    void add(int bin, long ordinal, long print) {
+    void add(int bin, long ordinal, int place, long print) {
         List<Series> all = byBin.computeIfAbsent(bin, _ -> new ArrayList<>(1));
         if (all.isEmpty() || ordinal <= all.getLast().lastOrdinal()) {
             all.add(new Series());
         }
-        all.getLast().add(ordinal, print);
+        all.getLast().add(ordinal, place, print);
     }
 
     /// That of the bin's last record with an ordinal.
-    OptionalLong last(int bin, long ordinal) {
+    @Nullable Found last(int bin, long ordinal) {
         for (Series series : byBin.getOrDefault(bin, List.of()).reversed()) {
             int index = Arrays.binarySearch(series.ordinals, 0, series.count, ordinal);
             if (index >= 0) {
-                return OptionalLong.of(series.prints[index]);
+                return new Found(series.prints[index], series.places[index]);
             }
         }
-        return OptionalLong.empty();
-    }
-
-    /// Whether a lower ordinal of the bin follows that record.
-    boolean hasLowerBehind(int bin, long ordinal) {
-        return byBin.getOrDefault(bin, List.of()).reversed().stream()
-                .takeWhile(series -> Arrays.binarySearch(series.ordinals, 0, series.count, ordinal) < 0)
-                .anyMatch(series -> series.ordinals[0] < ordinal);
+        return null;
     }
 
     void forEachSeries(SeriesVisitor visitor) {

@@ -59,11 +59,7 @@ final class SinkPrints implements AutoCloseable {
     /// By chunk, the least recently used first.
     private final LinkedHashMap<Long, ChunkPrints> kept = new LinkedHashMap<>(KEPT_CHUNKS, 1, true);
 
-    /// By bin, the highest ordinal so far in the first reading.
-    private final Map<Integer, Long> highest = new HashMap<>();
-    /// The keys of the records that lie behind a higher ordinal of their bin.
-    private final KeyFilter late = new KeyFilter();
-
+    private final Descents descents = new Descents();
     private final ByteWriter content = new ByteWriter();
     private final CRC32C checksum = new CRC32C();
     private ChunkPrints reading = new ChunkPrints();
@@ -110,18 +106,14 @@ final class SinkPrints implements AutoCloseable {
                 open(from, Math.min(from + CHUNK_OFFSETS, offsets.to()));
                 return Match.UNREAD;
             }
-            OptionalLong last = chunk.last(bin, output.ordinal);
-            if (last.isPresent()) {
+            ChunkPrints.Found last = chunk.last(bin, output.ordinal);
+            if (last != null) {
                 byte[] headers = output.hasHeaders() ? output.note.toArray() : new byte[0];
-                if (last.getAsLong() != print(output.key, output.value, headers, output.timeMs)) {
+                if (last.print() != print(output.key, output.value, headers, output.timeMs)) {
                     return Match.OTHER;
                 }
-                boolean isOvertaken = late.mayHold(output.key)
-                        && (chunk.hasLowerBehind(bin, output.ordinal)
-                                || newestFirst.stream()
-                                        .anyMatch(other ->
-                                                other.chunk() > span.chunk() && other.firstOrdinal() < output.ordinal));
-                return isOvertaken ? Match.OVERTAKEN : Match.EQUAL;
+                boolean isOvertaken = descents.isOvertaken(bin, output.key, offsets.from() + span.chunk() * CHUNK_OFFSETS + last.place(), output.ordinal);
+return isOvertaken ? Match.OVERTAKEN : Match.EQUAL;
             }
         }
         return Match.NONE;
@@ -160,16 +152,15 @@ final class SinkPrints implements AutoCloseable {
         if (at == null) {
             return;
         }
-        if (!isIndexed && highest.merge(at.bin(), at.ordinal(), Math::max) > at.ordinal()) {
-            late.add(record.key());
-        }
+        if (!isIndexed) { descents.note(at.bin(), record.key(), record.offset(), at.ordinal()); }
         long chunk = (record.offset() - offsets.from()) / CHUNK_OFFSETS;
         if (chunk != readingChunk) {
             finishChunk();
             readingChunk = chunk;
         }
         byte[] headers = Codecs.encode(Headers.CODEC, Outgoing.jobsOwn(record.headers()));
-        reading.add(at.bin(), at.ordinal(), print(record.key(), record.value(), headers, at.timeMs()));
+        int place = Math.floorMod(record.offset() - offsets.from(), CHUNK_OFFSETS);
+reading.add(at.bin(), at.ordinal(), place, print(record.key(), record.value(), headers, at.timeMs()));
     }
 
     /// The first reading keeps the earliest chunks, with which a replay begins.
