@@ -30,6 +30,7 @@ import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.world.Scheduler;
 import dev.tidewater.state.savepoint.Savepoint;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -77,6 +78,29 @@ class InheritedSinksTest {
         SimPartition latest = loseAnInputAfterFormerOutput(change, "latest");
 
         assertThat(lastValuesIn(latest)).isEqualTo(Map.of("a", "former", "b", "own"));
+    }
+
+    @Test
+    @KnownBug(id = "J-2", failsWith = "the hole is reported")
+    void aHoleInACompactedSinkIsReported() {
+        loseTheFirstOfTwoAnswers("latest", () -> {});
+    }
+
+    @Test
+    @KnownBug(id = "J-2", failsWith = "the hole is reported")
+    void aHoleInTheOutputFromBeforeAResizeIsReported() {
+        loseTheFirstOfTwoAnswers("out", this::resize);
+    }
+
+    private void loseTheFirstOfTwoAnswers(String sink, Runnable before) {
+        scene.pass(15);
+        long from = partitionOf(sink).end();
+        send("a", "lost");
+        send("b", "last");
+        before.run();
+        partitionOf(sink).loseBetween(from, from + 1);
+        scene.pass(70);
+        assertThat(leader().losses()).as("the hole is reported").isNotEmpty();
     }
 
     @Test

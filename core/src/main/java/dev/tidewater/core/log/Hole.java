@@ -7,10 +7,13 @@ import java.util.stream.Stream;
 ///
 /// @param to where the next batch begins
 public record Hole(Partition partition, long from, long to) {
-    /// The evidence of a loss for each hole that is not among the accepted ones.
+    /// The evidence of a loss for each hole that is not among the accepted ones. A reader may have met only the end of
+    /// one, so holes with the same end count as one.
     public static Stream<Sighting> lossesBeyond(List<Sighting> accepted, List<Hole> holes) {
         return holes.stream()
-                .filter(hole -> !hole.isAmong(accepted))
+                .filter(hole -> holes.stream()
+                        .noneMatch(same ->
+                                same.partition.equals(hole.partition) && same.to == hole.to && same.isAmong(accepted)))
                 .map(hole -> new Sighting(hole.partition, Landmark.reached(hole.to - 1)));
     }
 

@@ -3,6 +3,7 @@ package dev.tidewater.node.coordinator;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Topic;
+import dev.tidewater.kafka.SinkLabels;
 import dev.tidewater.kafka.TopicIdentity;
 import dev.tidewater.kafka.TopicSetup;
 import dev.tidewater.kafka.TopicState;
@@ -17,8 +18,10 @@ import dev.tidewater.node.job.StoredAmendments;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
@@ -38,6 +41,7 @@ final class TopicWatch implements Runnable {
     private final Topics topics;
     private final StoredAmendments stored;
     private final Map<String, Long> compactedToMs = new HashMap<>();
+    private final Set<String> labelled = new HashSet<>();
     private boolean hasRaisedBridgeLimits;
 
     TopicWatch(Cluster cluster, CoordinatorLoop loop, Topics topics, StoredAmendments stored) {
@@ -118,10 +122,20 @@ final class TopicWatch implements Runnable {
     /// Keeps Kafka from removing output that a takeover or a restore point needs.
     private Stream<String> protect(TopicState sink, int format) {
         String name = sink.topic().name();
+        label(name);
         if (sink.topic().isCompactedSink()) {
             return delayCompaction(name, sink.compactionLag());
         }
         return takeOver(sink, format);
+    }
+
+    /// The job may be from an earlier release, or its creator may have lacked the permission.
+    private void label(String sink) {
+        SinkLabels labels = new SinkLabels(topics, cluster.job().name());
+        if (!labelled.contains(sink) && !labels.isAnothers(sink)) {
+            labels.put(sink);
+        }
+        labelled.add(sink);
     }
 
     private Stream<String> delayCompaction(String sink, Duration lag) {

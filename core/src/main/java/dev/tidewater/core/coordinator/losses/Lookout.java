@@ -98,7 +98,7 @@ final class Lookout {
         this.hold = new StoreHold(context, logbook, this::onLoss, () -> writeClusterPage(false));
         this.lineage = new Lineage(context, logbook);
         this.added = new AddedLanes(context, lanes);
-        this.patrol = new SinkPatrol(context.log(), layout);
+        this.patrol = new SinkPatrol(context.log(), layout, logbook);
         this.replacements = new Replacements(context, lanes, logbook);
         this.held = new LinkedHashSet<>(lanes);
         List<Sighting> expected = logbook.expected();

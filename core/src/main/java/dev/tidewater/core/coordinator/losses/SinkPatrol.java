@@ -6,6 +6,7 @@ import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Stretch;
+import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.Layout;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -14,7 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/// Reads the sinks over and over at a slow pace, so that the leader's log meets the holes in them.
+/// Reads the sinks over and over at a slow pace, so that the leader's log meets the holes in them. It leaves out
+/// the compacted ones, in which a hole proves nothing.
 ///
 /// The partitions take turns, and each is read in stretches that halve what is unread. So a hole that takes an nth of
 /// a partition is met within about 2n turns, however long a whole pass takes.
@@ -25,12 +27,14 @@ final class SinkPatrol {
 
     private final Log log;
     private final Layout layout;
+    private final Logbook logbook;
     private final Every turns = new Every(TURN_MS);
     private final Every passes = new Every(LEAST_PASS_MS);
     private final Deque<Walk> walks = new ArrayDeque<>();
     private @Nullable Walk current;
 
-    SinkPatrol(Log log, Layout layout) {
+    SinkPatrol(Log log, Layout layout, Logbook logbook) {
+        this.logbook = logbook;
         this.log = log;
         this.layout = layout;
     }
@@ -58,7 +62,7 @@ final class SinkPatrol {
         layout.lanes().stream()
                 .flatMap(lane -> layout.stage(lane.stage()).sinks(lane.index()).stream())
                 .distinct()
-                .filter(sink -> !busy.contains(sink))
+                .filter(sink -> !busy.contains(sink) && !layout.graph().wiring().compacts(sink.topic()))
                 .forEach(sink -> walks.add(new Walk(sink)));
     }
 
@@ -72,6 +76,9 @@ final class SinkPatrol {
     private final class Walk {
         final Partition sink;
         private final CompletableFuture<Long> end;
+        /// The offsets of accepted losses. It reads those first, to learn where their holes end.
+        private final Deque<Long> accepted = new ArrayDeque<>();
+
         private long from;
         private long step;
         private boolean hasFailed;
@@ -81,6 +88,9 @@ final class SinkPatrol {
             this.sink = sink;
             this.end = log.endOffset(sink);
             this.from = layout.spec().startOffset(sink);
+            logbook.givenUp().stream()
+                    .filter(lost -> lost.partition().equals(sink))
+                    .forEach(lost -> accepted.add(lost.landmark().offset()));
         }
 
         boolean isOver() {
@@ -93,15 +103,23 @@ final class SinkPatrol {
             return stretches <= 0 ? 0 : Long.highestOneBit(2 * stretches - 1);
         }
 
+        /// Only a reader of committed records takes it for a hole if its very first offsets are missing.
         void open() {
             while (stretch == null && end.isDone() && !isOver()) {
-                long index = Long.reverse(step++) >>> (Long.SIZE - Long.numberOfTrailingZeros(steps()));
-                long first = from + index * STRETCH_OFFSETS;
+                long first = accepted.isEmpty() ? nextStep() : accepted.remove();
                 if (first < end.resultNow()) {
                     stretch = new Stretch(
-                            log, sink, new Offsets(first, Math.min(first + STRETCH_OFFSETS, end.resultNow())));
+                            log,
+                            sink,
+                            new Offsets(first, Math.min(first + STRETCH_OFFSETS, end.resultNow())),
+                            Log.Isolation.COMMITTED);
                 }
             }
+        }
+
+        private long nextStep() {
+            long index = Long.reverse(step++) >>> (Long.SIZE - Long.numberOfTrailingZeros(steps()));
+            return from + index * STRETCH_OFFSETS;
         }
 
         void read() {

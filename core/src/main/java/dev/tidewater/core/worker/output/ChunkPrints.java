@@ -1,19 +1,18 @@
 package dev.tidewater.core.worker.output;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /// The fingerprints of the records in one stretch of a sink, by bin and ordinal. Each record takes 20 bytes.
 final class ChunkPrints {
     /// @param place the record's offset within the stretch
-record Found(long print, int place) {}
+    record Found(long print, int place) {}
 
-interface SeriesVisitor {
+    interface SeriesVisitor {
         void visit(int bin, long firstOrdinal, long lastOrdinal);
     }
 
@@ -22,14 +21,16 @@ interface SeriesVisitor {
         long[] ordinals = new long[1];
         long[] prints = new long[1];
         int[] places = new int[1];
-int count;
+        int count;
 
         void add(long ordinal, int place, long print) {
             if (count == ordinals.length) {
                 ordinals = Arrays.copyOf(ordinals, 2 * count);
-                prints = Arrays.copyOf(prints, 2 * count); places = Arrays.copyOf(places, 2 * count);
+                prints = Arrays.copyOf(prints, 2 * count);
+                places = Arrays.copyOf(places, 2 * count);
             }
-            ordinals[count] = ordinal; places[count] = place;
+            ordinals[count] = ordinal;
+            places[count] = place;
             prints[count++] = print;
         }
 
@@ -50,7 +51,8 @@ int count;
     }
 
     /// That of the bin's last record with an ordinal.
-    @Nullable Found last(int bin, long ordinal) {
+    @Nullable
+    Found last(int bin, long ordinal) {
         for (Series series : byBin.getOrDefault(bin, List.of()).reversed()) {
             int index = Arrays.binarySearch(series.ordinals, 0, series.count, ordinal);
             if (index >= 0) {

@@ -41,7 +41,8 @@ final class Descents {
     /// Whether a record has a lower ordinal of its key behind it.
     boolean isOvertaken(int bin, Slice key, long offset, long ordinal) {
         Course course = find(bin, key);
-        return course != null && course.descents.stream().anyMatch(each -> each.offset() > offset && each.ordinal() < ordinal);
+        return course != null
+                && course.descents.stream().anyMatch(each -> each.offset() > offset && each.ordinal() < ordinal);
     }
 
     private @Nullable Course find(int bin, Slice key) {

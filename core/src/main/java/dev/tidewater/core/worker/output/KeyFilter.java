@@ -20,7 +20,10 @@ final class KeyFilter {
 
     /// The keys of one lane have some bits of their hashes in common, so this mixes them again.
     private static int placeOf(Slice key) {
-        return (hashOf(key) * 0x9E3779B9) >>> (Integer.SIZE - HASH_BITS); }
+        return (hashOf(key) * 0x9E3779B9) >>> (Integer.SIZE - HASH_BITS);
+    }
 
-static int hashOf(Slice key) { return key.isNull() ? 0 : KeyHash.of(key.array(), key.offset(), key.length()); }
+    static int hashOf(Slice key) {
+        return key.isNull() ? 0 : KeyHash.of(key.array(), key.offset(), key.length());
+    }
 }

@@ -20,7 +20,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -112,8 +111,9 @@ final class SinkPrints implements AutoCloseable {
                 if (last.print() != print(output.key, output.value, headers, output.timeMs)) {
                     return Match.OTHER;
                 }
-                boolean isOvertaken = descents.isOvertaken(bin, output.key, offsets.from() + span.chunk() * CHUNK_OFFSETS + last.place(), output.ordinal);
-return isOvertaken ? Match.OVERTAKEN : Match.EQUAL;
+                boolean isOvertaken = descents.isOvertaken(
+                        bin, output.key, offsets.from() + span.chunk() * CHUNK_OFFSETS + last.place(), output.ordinal);
+                return isOvertaken ? Match.OVERTAKEN : Match.EQUAL;
             }
         }
         return Match.NONE;
@@ -152,7 +152,9 @@ return isOvertaken ? Match.OVERTAKEN : Match.EQUAL;
         if (at == null) {
             return;
         }
-        if (!isIndexed) { descents.note(at.bin(), record.key(), record.offset(), at.ordinal()); }
+        if (!isIndexed) {
+            descents.note(at.bin(), record.key(), record.offset(), at.ordinal());
+        }
         long chunk = (record.offset() - offsets.from()) / CHUNK_OFFSETS;
         if (chunk != readingChunk) {
             finishChunk();
@@ -160,7 +162,7 @@ return isOvertaken ? Match.OVERTAKEN : Match.EQUAL;
         }
         byte[] headers = Codecs.encode(Headers.CODEC, Outgoing.jobsOwn(record.headers()));
         int place = Math.floorMod(record.offset() - offsets.from(), CHUNK_OFFSETS);
-reading.add(at.bin(), at.ordinal(), place, print(record.key(), record.value(), headers, at.timeMs()));
+        reading.add(at.bin(), at.ordinal(), place, print(record.key(), record.value(), headers, at.timeMs()));
     }
 
     /// The first reading keeps the earliest chunks, with which a replay begins.

@@ -43,16 +43,16 @@ class OutputInDoubtTest {
     }
 
     @Test
-void aSecondReplayRepeatsOnlyWhatTheFirstHasLeftOutOfOrder() {
-keys = 2;
-LongStream.of(0, 1, 2, 3, 4, 5, 0, 2, 3, 4).forEach(ordinal -> store(0, ordinal));
-OutputInDoubt doubt = doubtAll();
-LongStream.range(0, 6).forEach(ordinal -> replay(doubt, 0, ordinal, ordinal + 1));
-assertThat(sent).containsExactly("0/5");
-}
+    void aSecondReplayRepeatsOnlyWhatTheFirstHasLeftOutOfOrder() {
+        keys = 2;
+        LongStream.of(0, 1, 2, 3, 4, 5, 0, 2, 3, 4).forEach(ordinal -> store(0, ordinal));
+        OutputInDoubt doubt = doubtAll();
+        LongStream.range(0, 6).forEach(ordinal -> replay(doubt, 0, ordinal, ordinal + 1));
+        assertThat(sent).containsExactly("0/5");
+    }
 
-@Test
-void itFillsAGapAndRepeatsNothing() {
+    @Test
+    void itFillsAGapAndRepeatsNothing() {
         LongStream.of(0, 1, 4).forEach(ordinal -> store(0, ordinal));
         OutputInDoubt doubt = doubtAll();
 
