@@ -117,6 +117,8 @@ def check(sink, keys, abandoned, may_repeat):
         assert sorted(found) == list(range(1, len(found) + 1)), f"{sink} has miscounted {key}"
     for record in others:
         partition, offset, text = record.partition(), record.offset(), record.value().decode()
+        if standing.get(text.split()[0]) == text and offset in repeated.get((sink, partition), ()):
+            continue
         assert may_repeat, f"{sink} repeats '{text}' though no original was lost"
         assert offset in abandoned.get((sink, partition), ()), f"'{text}' in {sink} is not listed as abandoned"
     print(f"{sink}: {len(keys)} inputs counted exactly, {len(others)} records abandoned", flush=True)
@@ -163,9 +165,10 @@ try:
     load.join()
     await_status("the job runs", lambda status: '"running":true' in status and "lane" not in str(json.loads(status)["problems"]))
     time.sleep(20)
-    abandoned = {
+    abandoned, repeated = ({
         (sent["sink"]["topic"], sent["sink"]["index"]): range(sent["offsets"]["from"], sent["offsets"]["to"])
-        for line in tidewater("accept-loss", "--json").splitlines() for sent in json.loads(line)["outcome"]["abandoned"]}
+        for line in tidewater("accept-loss", "--json").splitlines() for sent in json.loads(line)["outcome"].get(field, [])}
+        for field in ("abandoned", "repeated"))
     print(*tidewater("accept-loss", "--counts").splitlines()[:12], "...", sep="\n")
     has_lost = lambda topic: any(folder == data or folder.name.startswith(topic + "-") for folder in lost)
     counted = check("counted", survivors("in"), abandoned, has_lost("in"))

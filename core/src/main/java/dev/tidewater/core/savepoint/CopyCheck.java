@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /// Compares a lane's last copy from each bridged partition before a savepoint with its original. The copies witness
@@ -39,6 +40,7 @@ final class CopyCheck {
     private final Log log;
     private final Partition lane;
     private final Originals originals;
+    private final CompletableFuture<Long> laneEnd;
     /// Those that have yet to be compared, by their partitions.
     private final NavigableMap<Integer, Copy> copies = new TreeMap<>();
 
@@ -53,10 +55,16 @@ final class CopyCheck {
         this.lane = lane;
         this.unreadTo = readOffset;
         this.originals = originals;
+        this.laneEnd = log.provenEnd(lane);
     }
 
     /// Goes as far as it can without waiting, and returns whether it has ended.
     boolean advance() {
+        if (!laneEnd.isDone()) {
+            return false;
+        }
+        unreadTo = Math.min(unreadTo, laneEnd.join()); // The lane's own landmark shows if it has lost copies.
+
         while (stretch != null || (stretch = next()) != null) {
             try {
                 stretch.read(STEP_OFFSETS + 1, isComparing ? this::compare : this::note);
