@@ -51,3 +51,17 @@ On real brokers, `old-and-empty-disks` in `experiments/fault-scripts/brokers` lo
 A wait now names all the bad disks at once, since an operator who is told of only one might give it up too lightly.
 
 Two disks that both go back unseen remain, as [an assumption](../fault-model.md).
+
+## An old disk after an election
+
+- **Cause.** Only the leader knew how far each controller had fetched, and a new leader begins with nothing.
+- **Fix.** Every controller asks the leader for that once a second (`LastSeen`), and writes it to its disk when one of them stands still. A broker that starts asks all of them, with or without a quorum.
+  Only committed records count, so a sound disk is never marked for a tail that it has cut.
+- **Cost.** Three small requests a second from each controller, and one synced file when a controller goes away.
+- **Tests.** `LostDiskTest.aFormerLeadersOldDiskIsMarkedAfterTheElectionAndHeals` and `LastSeenTest`.
+
+## What no rule can see
+
+The argument about two snapshots was checked again, and it holds only if no other disk is later. Let C stop at T, let A and B acknowledge a record, and give both their disks of T.
+Every disk is then as after a power cut at T, so a program does the same in both histories. It either loses that record or never starts unattended after a power cut.
+If C ran on for over five seconds, the brokers wait. Likewise a copy from just before a broker's end passes as current, which loses a record only if the other disk that acknowledged it also goes back unseen.

@@ -8,8 +8,16 @@
   At a start, all of every log is read, and one that fails is set aside and copied anew. A running broker refuses to report or hand out such a batch, so the others wait.
   An epoch that has no batch must be in the broker's own metadata.
 - **Also changed.** `EpochSync` has Kafka write that file at once when it cuts or trims a log, so that a crash cannot leave it behind.
-- **Not covered.** Kafka itself serves a batch that goes bad while it runs. In a compacted log, an offset that changes within a gap passes. A fourth or later broker does not sync its metadata, so its epochs without batches are not checked.
+- **Not covered.** A fourth or later broker does not sync its metadata, so its epochs without batches are not checked.
 - **Cost.** A start takes as long as reading the whole disk, and `up` waits for that. Each trim syncs one small file under the log's lock. Neither was timed.
   A bad batch marks the disk, so two such disks wait for `go-on-without`. A follower that is killed while it copies a compacted log may copy it again.
 - **Tests.** `DamagedLogTest.everyBitThatTheChecksumLeavesOutIsChecked`, the three cases after it, and `AppendSyncTest`. The script lost none of 9,358 records, and none with the bit in the metadata log.
   In 19 rounds of kills and stops under compaction, retention and trims, no sound log was set aside.
+
+## Damage while a broker runs, and within a gap
+
+- **Fix.** `Patrol` reads every topic's log over and over, and ends the process at a bad batch. `OffsetSums` notes a sum of each segment's offsets, by which the next reading finds one that has changed within a gap.
+  A job's reader also refuses two batches that overlap, so it takes no record under a raised offset if the next batch comes in the same fetch. [The design](../running-damage.md) has the options and the cost.
+- **Tests.** `SubtleDamageTest`, `FetchedRecordsTest.neitherOfTwoBatchesThatOverlapIsTaken`, and `bad-batch` in `experiments/fault-scripts/brokers`.
+- **Still open.** Kafka serves the batch until the patrol reaches it (`OpenBrokerBugsTest`). An offset that changes within a gap before a compacted segment's first reading passes.
+  So does a gap that Kafka cuts into a compacted log by a bad offset, before the patrol has come. A lane that has met a bad batch stays stopped until its worker is restarted, as it always did. The script first failed on that, and now restarts the worker.

@@ -22,3 +22,13 @@
 A log without a valid list is now checked for gaps between its segments (`Segments.gaps`), and that test passes. The earlier objection, that a gap stays after the command, no longer holds, since Kafka then writes the list.
 The other two signs of `Segments.check` are still left out: `aLoneBrokerFindsNoLossAfterAnotherKafkaHasTrimmedTheLog` shows a sound log that has both. They would only add a lost first or last segment,
 which is no silent loss, since a job that needs those records stops. The check costs one more reading of such a log.
+
+## A lost folder, a lost tail, and a bad batch
+
+- **Cause.** A list lies in its log's folder, and gives no size for the last segment. A bad batch was only logged.
+- **Fix.** `SyncedEnds` takes from Kafka's recovery points and high watermarks how far each log must reach. `LostSegments` waits for one that is gone or ends before that, for any bad batch other than a torn end,
+  and for a lost folder of metadata. `go-on-without 0` cuts a damaged segment at its bad batch, and keeps a copy.
+- **What is no loss.** A deleted topic, a note that is older than its topic, and the unsynced tail of a topic that has turned syncing off.
+- **Limit.** Kafka notes high watermarks every 5 s, so after a crash a tail that is lost within them passes. Closing that would take a second sync for each append. A job reports the loss if it had seen those records.
+- **Cost.** A lone broker reads its logs once more when it starts, and one bad bit stops it until an operator answers.
+- **Tests.** `SubtleDamageTest`, and `LoneBrokerTest.aBadBatchIsNamedAndGivenUpOnce`.

@@ -21,3 +21,17 @@ The store has [one holder](../restore-points.md#the-stores-holder), whatever the
 That fails once the clone has run for `input-retention`, or if the original never ran a release that takes points.
 
 [A review](../replaced-tests.md) brought back the test of the distant copy. It is now refused, since its `cluster.json` names another path. One at the same path cannot be told from the original.
+
+## Why the rest cannot be ended
+
+Take two histories. In one, the cluster stops and starts again. In the other, its machines are cloned while it is down, and the clone starts. The programs that run read the same bytes in both, since the original does nothing.
+So they do the same in both, and each choice fails one of them:
+
+| Choice | What it breaks |
+|---|---|
+| Wait for an operator after every full stop | No cluster recovers from a power cut by itself. |
+| Keep the state of every full stop for good | The store grows by up to a whole state with each stop, and deleted keys never leave it. |
+| Keep that of some stops, such as the first or the last | The clone can be made at another stop, and can itself be restarted. It would pass the test, and cost every job up to a whole state. |
+| Keep it for `input-retention` | Chosen. The original stops with a report, and never goes on with the clone's state. |
+
+Notes of inodes and host names were the real attempt, and a clone has the same ones. `OpenRecoveryBugsTest.theOriginalKeepsItsStateHoweverLongACloneHasRun` shows the loss.

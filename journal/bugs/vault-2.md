@@ -7,6 +7,8 @@
   and a transaction's marker now ends that note. [K2-7](K2-7.md) stays fixed, since only a producer without transactions renumbers a batch. No further place in Kafka is changed: the existing hook gets three more arguments.
 - **Not chosen.** Telling it at once would abort transactions at an ordinary change of leader. Telling it only where this broker refused the batch would fail after a change of leader.
 - **Cost.** A transactional producer that sends a batch twice to a deposed leader gets the error that any Kafka would give it. It used to wait.
+- **What any Kafka does.** The transaction that meets the gap fails. librdkafka 2.0.2 often reports that only after `message.timeout.ms`: in four of four tries on a stock 4.4.0, and in two of six here.
+  So the script judges the commit's error, and not its time.
 - **Tests.** `SequenceGapsTest`, and `refused-batch` in `experiments/fault-scripts/brokers`.
 
 ## Java's producer

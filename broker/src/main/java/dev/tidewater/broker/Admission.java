@@ -8,7 +8,7 @@ import dev.tidewater.broker.KafkaCalls.View;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -63,14 +63,7 @@ final class Admission {
 
     /// Returns false if it has to be repeated. Copying may take long, so all is judged again afterwards.
     private boolean attempt() throws NotYet, IOException, InterruptedException {
-        Optional<Quorum> quorum =
-                Poll.each(
-                                members.voterIds(),
-                                id -> KafkaCalls.quorum(members.doors().get(id)))
-                        .values()
-                        .stream()
-                        .flatMap(Optional::stream)
-                        .max(Comparator.comparingInt(Quorum::epoch));
+        Optional<Quorum> quorum = KafkaCalls.latestQuorum(members);
         return quorum.isPresent() ? isLive(quorum.get()) && join(quorum.get()) : startCold();
     }
 
@@ -98,7 +91,7 @@ final class Admission {
         if (view.live().contains(members.self())) {
             throw new NotYet("The cluster still counts on an earlier process of this broker.");
         }
-        keepLack(members.peer(leader).reached().judge(members.self(), members.voters(), door.report()));
+        keepLack(reached(leader, members.voterIds()).judge(members.self(), members.voters(), door.report()));
         keepLack(quorum.reached().judge(members.self(), members.voters(), door.report()));
         format(view.clusterId());
         // The marker would have Kafka count on this disk, which may have lost records since.
@@ -116,6 +109,15 @@ final class Admission {
                 .removeIf(report ->
                         report.clusterId() != null && !view.clusterId().equals(report.clusterId()));
         return !catchUp(leaderless, reports);
+    }
+
+    /// What the controllers know of each other's disks. Only the one with the latest metadata has to answer.
+    private Reached reached(int latest, Collection<Integer> asked) throws IOException {
+        List<Integer> others = members.voterIds().stream()
+                .filter(id -> id != latest && asked.contains(id))
+                .toList();
+        return Poll.each(others, id -> members.peer(id).reached()).values().stream()
+                .reduce(members.peer(latest).reached(), Reached::and);
     }
 
     /// Returns whether anything was copied.
@@ -139,9 +141,8 @@ final class Admission {
 
     private boolean startCold() throws NotYet, IOException, InterruptedException {
         NavigableMap<Integer, Report> reports = reports();
-        int longest =
-                ColdStart.gather(members.self(), members.voters(), reports).longest();
-        Reached reached = members.peer(longest).reached();
+        ColdStart.Go gathered = ColdStart.gather(members.self(), members.voters(), reports);
+        Reached reached = reached(gathered.longest(), gathered.reports().keySet());
         reports.replaceAll((id, report) -> reached.judge(id, members.voters(), report));
         ColdStart.Go go = ColdStart.decide(members.self(), members.voters(), reports);
         if (!ColdStart.isNew(go.reports())) {

@@ -55,10 +55,11 @@ public final class BrokerMain {
         }
         door.admit();
         if (hasPeers) {
-            new Steward(members, disk, door.waivers(), notice).start();
+            new Steward(members, disk, door.waivers(), door.lastSeen(), notice).start();
         } else {
             disk.caughtUp().confirm();
         }
+        new Patrol(members, disk).start();
         List<String> words = new ArrayList<>(List.of(args));
         words.add("--override=" + LeaderlessMarkers.SETTING + "=true");
         if (controller(listeners).isPresent()) {

@@ -16,6 +16,11 @@ record CaughtUp(Path dir) {
         return text.startsWith(NO) ? Optional.of(text.substring(NO.length())) : Optional.empty();
     }
 
+    /// Whether a broker has run on this disk, or found fault with it.
+    boolean isNoted() {
+        return Files.exists(dir.resolve(FILE));
+    }
+
     void deny(String lack) throws IOException {
         write(NO + lack);
     }

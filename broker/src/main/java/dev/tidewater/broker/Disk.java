@@ -69,6 +69,12 @@ record Disk(List<Path> logDirs, Path metadataDir) {
         return all;
     }
 
+    List<LogFiles> topics() throws IOException {
+        List<LogFiles> all = new ArrayList<>(logs());
+        all.remove(metadata().files());
+        return all;
+    }
+
     MetadataLog metadata() {
         return new MetadataLog(new LogFiles(metadataDir.resolve(Topic.CLUSTER_METADATA_TOPIC_PARTITION.toString())));
     }
@@ -147,6 +153,10 @@ record Disk(List<Path> logDirs, Path metadataDir) {
             all.putAll(offsets(dir.resolve(RECOVERY_POINTS)));
         }
         return all;
+    }
+
+    static void writeOffsets(Path file, Map<TopicPartition, Long> offsets) throws IOException {
+        new OffsetCheckpointFile(file.toFile(), new LogDirFailureChannel(1)).write(offsets);
     }
 
     /// Reads one of Kafka's notes of an offset for each log. The file need not exist.

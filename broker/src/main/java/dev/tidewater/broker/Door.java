@@ -32,6 +32,7 @@ final class Door implements Closeable {
     private final Socket inner = new Socket();
 
     private final Waivers waivers = new Waivers();
+    private final LastSeen lastSeen;
     private final Semaphore connections = new Semaphore(MOST_CONNECTIONS);
     /// Far fewer, so that questions cannot crowd out the controllers' traffic.
     private final Semaphore questions = new Semaphore(MOST_QUESTIONS);
@@ -43,6 +44,7 @@ final class Door implements Closeable {
     Door(InetSocketAddress address, Disk disk, boolean hasPeers) throws IOException {
         this.hasPeers = hasPeers;
         this.disk = disk;
+        lastSeen = new LastSeen(disk);
         inner.setReuseAddress(true);
         inner.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
         listener.bind(address);
@@ -55,6 +57,10 @@ final class Door implements Closeable {
 
     Waivers waivers() {
         return waivers;
+    }
+
+    LastSeen lastSeen() {
+        return lastSeen;
     }
 
     Report report() throws IOException {
@@ -147,7 +153,7 @@ final class Door implements Closeable {
                 wire.sendJson(report());
             }
             case PARTITIONS -> wire.sendJson(disk.metadata().partitions());
-            case REACHED -> wire.sendJson(new Reached(disk.metadata().reached()));
+            case REACHED -> wire.sendJson(new Reached(disk.metadata().reached()).and(lastSeen.reached()));
             case ENDS -> wire.sendJson(disk.ends(question.partitions()));
             case BATCHES -> {
                 if (!hasPeers) {

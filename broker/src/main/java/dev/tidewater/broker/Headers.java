@@ -14,6 +14,15 @@ import org.jspecify.annotations.Nullable;
 /// follows it has been seen. Only compaction leaves gaps, and nothing bounds the last batch, so that one may follow a
 /// gap only if Kafka noted its end.
 final class Headers {
+    /// As opposed to a failure to read.
+    static final class Damage extends IOException {
+        private static final long serialVersionUID = 1;
+
+        private Damage(String message) {
+            super(message);
+        }
+    }
+
     private final LogFiles files;
     private final LogFiles.Visitor visitor;
     private NavigableMap<Long, Integer> epochs;
@@ -77,7 +86,7 @@ final class Headers {
                         || batch.partitionLeaderEpoch() <= epochs.firstEntry().getValue();
     }
 
-    private IOException damage(String what) {
-        return new IOException("in " + files.dir() + ", " + what);
+    private Damage damage(String what) {
+        return new Damage("in " + files.dir() + ", " + what);
     }
 }

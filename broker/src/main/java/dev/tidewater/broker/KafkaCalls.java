@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,13 @@ final class KafkaCalls {
         boolean isInSync(int broker) {
             return live.contains(broker) && on(broker).stream().allMatch(state -> state.inSync.contains(broker));
         }
+    }
+
+    /// Empty if no controller leads.
+    static Optional<Quorum> latestQuorum(Members members) {
+        return Poll.each(members.voterIds(), id -> quorum(members.doors().get(id))).values().stream()
+                .flatMap(Optional::stream)
+                .max(Comparator.comparingInt(Quorum::epoch));
     }
 
     /// Empty if the controller does not lead.

@@ -118,13 +118,25 @@ record LogFiles(Path dir) {
     ///
     /// @return the base of the segment in which a torn or damaged batch ended the log, if one did
     OptionalLong scan(long offset, Visitor visitor) throws IOException {
-        Headers headers = new Headers(this, visitor);
         List<Path> segments = files(LogFileUtils.LOG_FILE_SUFFIX);
         int first = 0;
         for (int i = 0; i < segments.size(); i++) {
             first = base(segments.get(i)) < offset && Files.size(segments.get(i)) > 0 ? i : first;
         }
-        for (Path segment : segments.subList(first, segments.size())) {
+        return scan(segments.subList(first, segments.size()), offset, visitor);
+    }
+
+    /// The same for the segments from `firstBase` on, whatever comes before them.
+    OptionalLong scanSegments(long firstBase, Visitor visitor) throws IOException {
+        List<Path> segments = files(LogFileUtils.LOG_FILE_SUFFIX).stream()
+                .filter(segment -> base(segment) >= firstBase)
+                .toList();
+        return scan(segments, 0, visitor);
+    }
+
+    private OptionalLong scan(List<Path> segments, long offset, Visitor visitor) throws IOException {
+        Headers headers = new Headers(this, visitor);
+        for (Path segment : segments) {
             long size = Files.size(segment);
             long position = indexed(segment, offset, size);
             headers.enterSegment(base(segment), position == 0);

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.metadata.BrokerRegistrationChangeRecord;
@@ -112,11 +113,21 @@ record MetadataLog(LogFiles files) {
 
     /// The topics that it has known as compacted.
     Set<String> compacted() throws IOException {
+        return topicsWith(
+                TopicConfig.CLEANUP_POLICY_CONFIG, value -> value.contains(TopicConfig.CLEANUP_POLICY_COMPACT));
+    }
+
+    /// The topics that it has known to turn off the sync of each append.
+    Set<String> unsynced() throws IOException {
+        return topicsWith(TopicConfig.FLUSH_MESSAGES_INTERVAL_CONFIG, value -> !value.equals("1"));
+    }
+
+    private Set<String> topicsWith(String name, Predicate<String> value) throws IOException {
         Set<String> topics = new HashSet<>();
         read(message -> {
             if (message instanceof ConfigRecord setting
-                    && setting.name().equals(TopicConfig.CLEANUP_POLICY_CONFIG)
-                    && String.valueOf(setting.value()).contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+                    && setting.name().equals(name)
+                    && value.test(String.valueOf(setting.value()))) {
                 topics.add(setting.resourceName());
             }
         });

@@ -25,6 +25,7 @@ final class Segments {
     private static final String ANY_LOG = "log(\\..+)?";
 
     private final LogFiles files;
+    private final OffsetSums sums;
     private final NavigableSet<Long> bases;
     /// The segments at whose base no batch has ended.
     private final NavigableSet<Long> unjoined;
@@ -39,6 +40,7 @@ final class Segments {
 
     private Segments(LogFiles files) throws IOException {
         this.files = files;
+        sums = new OffsetSums(files);
         bases = named(files, "log");
         next = files.start();
         unjoined = new TreeSet<>(bases.tailSet(next, false));
@@ -83,6 +85,10 @@ final class Segments {
 
     private List<Path> checkBatches(long recoveryPoint, boolean compacted) throws IOException {
         OptionalLong torn = files.scan(0, this::accept);
+        NavigableSet<Long> changed = sums.finish();
+        if (!changed.isEmpty()) {
+            throw new IOException("a batch's offset has changed in the segment at offset " + changed.first());
+        }
         Long afterTorn = bases.higher(torn.orElse(Long.MAX_VALUE));
         if (afterTorn != null && afterTorn <= recoveryPoint) {
             throw new IOException("a batch after offset " + next + " is damaged");
@@ -126,6 +132,7 @@ final class Segments {
 
     private void accept(MemoryRecords one) {
         RecordBatch batch = one.firstBatch();
+        sums.add(batch);
         wasCompacted |= (batch.baseOffset() != next && !bases.contains(batch.baseOffset()))
                 || batch.countOrNull() < batch.nextOffset() - batch.baseOffset();
         if (!wasCompacted && batch.baseOffset() > next) {

@@ -1,6 +1,7 @@
 package dev.tidewater.broker;
 
 import dev.tidewater.broker.KafkaCalls.PartitionState;
+import dev.tidewater.broker.KafkaCalls.Quorum;
 import dev.tidewater.broker.KafkaCalls.View;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.apache.kafka.common.ElectionType;
@@ -24,18 +26,16 @@ final class Steward {
     /// How long Kafka's own elections get.
     private static final long GRACE_NS = Duration.ofSeconds(5).toNanos();
 
-    interface Task {
-        void run() throws IOException;
-    }
-
     private final Members members;
     private final Disk disk;
     private final Waivers waivers;
+    private final LastSeen lastSeen;
     private final Notice notice;
     private final Map<Partition, Long> leaderlessSinceNs = new HashMap<>();
     private boolean caughtUp;
 
-    Steward(Members members, Disk disk, Waivers waivers, Notice notice) {
+    Steward(Members members, Disk disk, Waivers waivers, LastSeen lastSeen, Notice notice) {
+        this.lastSeen = lastSeen;
         this.waivers = waivers;
         this.members = members;
         this.disk = disk;
@@ -48,26 +48,19 @@ final class Steward {
             // On a thread of its own, since the other calls hang while there is no quorum.
             Stall stall = new Stall(disk);
             repeat(() -> stall.observe(KafkaCalls.quorum(members.doors().get(members.self()))));
+            repeat(this::watchControllers);
         }
     }
 
-    private static void repeat(Task task) {
-        Thread.ofPlatform().daemon().name("tidewater-steward").start(() -> {
-            try {
-                while (true) {
-                    Thread.sleep(INTERVAL);
-                    try {
-                        task.run();
-                    } catch (IOException e) {
-                        LOG.debug("Kafka or a peer did not answer", e);
-                    } catch (RuntimeException e) {
-                        LOG.warn("Cannot look after the cluster", e);
-                    }
-                }
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-            }
-        });
+    private static void repeat(Routine.Task task) {
+        Routine.start("tidewater-steward", INTERVAL, task);
+    }
+
+    private void watchControllers() throws IOException {
+        Optional<Quorum> quorum = KafkaCalls.latestQuorum(members);
+        if (quorum.isPresent()) {
+            lastSeen.observe(quorum.get());
+        }
     }
 
     private void look() throws IOException {

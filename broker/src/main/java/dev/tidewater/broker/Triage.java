@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,8 +13,6 @@ import java.util.Properties;
 import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.storage.internals.checkpoint.OffsetCheckpointFile;
-import org.apache.kafka.storage.internals.log.LogDirFailureChannel;
 import org.apache.kafka.storage.internals.log.LogFileUtils;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
 import org.slf4j.Logger;
@@ -24,6 +21,9 @@ import org.slf4j.LoggerFactory;
 /// Sets aside what cannot be read on a disk, before anybody asks about it. It deletes no record, and marks the disk
 /// first, so that [Witnesses] never takes a log that was set aside for one that has nothing.
 final class Triage {
+    /// A note in a log's folder, of damage that the [Patrol] has found and that this disk alone does not show.
+    static final String CONDEMNED = "tidewater-condemned";
+
     private static final Logger LOG = LoggerFactory.getLogger(Triage.class);
     private static final String STARTS = "log-start-offset-checkpoint";
     private static final List<String> OFFSET_FILES =
@@ -71,7 +71,10 @@ final class Triage {
     /// A lone broker has nowhere to copy a log from, so it sets nothing aside. Its indexes can still be rebuilt, though
     /// not from batches whose offsets have gone bad.
     static void runAlone(Disk disk) throws IOException {
-        for (LogFiles log : topics(disk)) {
+        for (Path dir : disk.dirs()) {
+            var _ = listed(dir);
+        }
+        for (LogFiles log : disk.topics()) {
             try {
                 log.scan(0, _ -> {});
                 Indexes.dropWrong(log);
@@ -85,7 +88,7 @@ final class Triage {
     /// After a clean stop, Kafka takes a log without a snapshot to have no producers, and so no open transaction. After
     /// any other stop it finds them in the batches. A snapshot from before the last segment may be deleted unread.
     private static void checkProducers(Disk disk) throws IOException {
-        for (LogFiles log : topics(disk)) {
+        for (LogFiles log : disk.topics()) {
             List<Path> segments = log.files(LogFileUtils.LOG_FILE_SUFFIX);
             if (log.isInUse()
                     && (segments.size() > 1 || (segments.size() == 1 && Files.size(segments.getFirst()) > 0))) {
@@ -163,7 +166,7 @@ final class Triage {
         }
         if (!starts.equals(noted)) {
             LOG.warn("{} has starts that the logs do not confirm. Lowering them", file);
-            new OffsetCheckpointFile(file.toFile(), new LogDirFailureChannel(1)).write(starts);
+            Disk.writeOffsets(file, starts);
         }
     }
 
@@ -173,11 +176,14 @@ final class Triage {
         // Only a controller syncs its metadata, and so has every epoch that it has led.
         Map<Place, Integer> epochs =
                 self < LocalBroker.MAX_CONTROLLERS ? disk.metadata().leaderEpochs() : Map.of();
-        for (LogFiles log : topics(disk)) {
+        for (LogFiles log : disk.topics()) {
             setAsideUnless(log, files -> {
                 String topicId = files.topicId().orElse("");
                 files.epochs();
                 if (files.isInUse()) {
+                    if (Files.exists(files.dir().resolve(CONDEMNED))) {
+                        throw new IOException("it " + Notes.read(files.dir().resolve(CONDEMNED)));
+                    }
                     TopicPartition name =
                             UnifiedLog.parseTopicPartitionName(files.dir().toFile());
                     cutOff(Segments.check(
@@ -187,12 +193,6 @@ final class Triage {
                 }
             });
         }
-    }
-
-    private static List<LogFiles> topics(Disk disk) throws IOException {
-        List<LogFiles> all = new ArrayList<>(disk.logs());
-        all.remove(disk.metadata().files());
-        return all;
     }
 
     /// An epoch without a batch counts in comparisons, and only the metadata can show that it is too high.

@@ -56,6 +56,17 @@ class CatchUpTest {
     }
 
     @Test
+    void aGapIsThisDisksOwnOnlyIfEveryOtherReplicaFillsIt() throws Exception {
+        List<InetSocketAddress> all = doors.stream().map(Door::address).toList();
+        Members members = new Members(0, 3, all, all);
+        segment(1, 0, "1a", "1b", "1c", "1d");
+        segment(2, 0, "1a");
+        segment(2, 3, "1d");
+        assertThat(new Gap(0, 3).isOnlyHere(members, PARTITION)).isTrue();
+        assertThat(new Gap(1, 3).isOnlyHere(members, PARTITION)).isFalse();
+    }
+
+    @Test
     void anEmptyDiskGetsTheLongestLog() throws Exception {
         segment(1, 0, "1a");
         segment(2, 0, "1a", "1b");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.broker.KafkaCalls.Quorum;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -156,6 +157,14 @@ class ColdStartTest {
         assertThat(starters(Map.of(0, leader(109, 100, 108), 1, stoppedAt(100), 2, stoppedAt(100))))
                 .as("the brokers that start on three sound disks")
                 .containsExactly(0, 1);
+    }
+
+    @Test
+    @KnownBug(id = "logs-5", failsWith = "the brokers that start on three sound disks")
+    void soundDisksStartThoughTheLeaderNeverNotedItsStall() {
+        assertThat(starters(Map.of(0, stoppedAt(109), 1, stoppedAt(100), 2, stoppedAt(100))))
+                .as("the brokers that start on three sound disks")
+                .isNotEmpty();
     }
 
     @Test

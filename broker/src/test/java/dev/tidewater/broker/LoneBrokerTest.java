@@ -104,6 +104,21 @@ class LoneBrokerTest {
     }
 
     @Test
+    void aBadBatchIsNamedAndGivenUpOnce() throws Exception {
+        brokers.kill(0);
+        byte[] bytes = Files.readAllBytes(segment(2));
+        bytes[bytes.length - 1] ^= 1;
+        Files.write(segment(2), bytes);
+        assertThat(reasonToWait()).contains(segment(2) + " (offsets 3 to 3: a batch is damaged)");
+        goOnWithout();
+        assertThat(readAfterStart()).containsExactly(0L, 1L, 2L, 4L, 5L, 6L, 7L);
+
+        brokers.kill(0);
+        assertThat(readAfterStart()).containsExactly(0L, 1L, 2L, 4L, 5L, 6L, 7L);
+        assertThat(segment(2).resolveSibling("tidewater-damaged-3")).hasBinaryContent(bytes);
+    }
+
+    @Test
     void aTrimIsNoLoss() throws Exception {
         try (Admin admin = Admin.create(client())) {
             admin.deleteRecords(Map.of(PARTITION, RecordsToDelete.beforeOffset(4)))

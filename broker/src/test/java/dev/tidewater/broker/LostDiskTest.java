@@ -170,6 +170,23 @@ class LostDiskTest {
     }
 
     @Test
+    void aFormerLeadersOldDiskIsMarkedAfterTheElectionAndHeals() throws Exception {
+        write();
+        int former = leader();
+        copyToOld(former);
+        long copied = new Peer(doors().get(former)).report().metadata().offset();
+        write();
+        Peer other = new Peer(doors().get((former + 1) % 3));
+        await(() -> other.reached().offsets().getOrDefault(former, 0L) >= copied);
+        brokers.kill(former);
+        Utils.delete(data(former).toFile());
+        Files.move(dir.resolve("old"), data(former));
+        assertThat(isMarkedAtItsStart(former)).as("the old disk is marked").isTrue();
+        await(() -> !LocalBroker.isLacking(brokers.broker(former).dir()));
+        assertThat(read()).isEqualTo(acknowledged);
+    }
+
+    @Test
     void threeSoundDisksStartThoughTheLeaderWentOnAloneForLong() throws Exception {
         foundAnew(Duration.ofSeconds(6));
         int leader = leader();

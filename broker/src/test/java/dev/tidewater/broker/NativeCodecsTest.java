@@ -3,6 +3,7 @@ package dev.tidewater.broker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,6 +50,7 @@ class NativeCodecsTest {
             while (node.isAlive() && node.getState() != Thread.State.TIMED_WAITING) {
                 Thread.sleep(10);
             }
+            System.out.println("waits: " + node.isAlive());
             Path roomy = data.resolveSibling("roomy");
             Files.createDirectories(roomy.resolve("native"));
             Files.delete(data);
@@ -93,6 +95,14 @@ class NativeCodecsTest {
         assertThat(outputOf(CrampedNode.class, dir))
                 .as("batches once the disk has room")
                 .contains("zstd 9", "snappy 9");
+    }
+
+    @Test
+    @KnownBug(id = "logs-4", failsWith = "a start on a full disk without a reserve")
+    void aNodeWithoutAReserveStartsOnAFullDisk(@TempDir Path dir) throws IOException {
+        assertThat(outputOf(CrampedNode.class, dir))
+                .as("a start on a full disk without a reserve")
+                .contains("waits: false");
     }
 
     private static void meet(String codec) {

@@ -63,6 +63,7 @@ final class FetchedRecords {
                     break;
                 }
                 int end = at + BatchFormat.LEADER_EPOCH + length;
+                requireInOrder(view, at, end, limit);
                 addBatch(bytes, view, at, end, aborted);
                 at = end;
             }
@@ -73,6 +74,14 @@ final class FetchedRecords {
                 heldBytes += tail.fetchBytes;
                 fetches++;
             }
+        }
+    }
+
+    /// The checksum leaves out a batch's offset. If it overlaps the next batch, either of the two may have gone bad.
+    private static void requireInOrder(ByteBuffer view, int at, int end, int limit) {
+        if (limit - end >= Long.BYTES
+                && view.getLong(end) <= view.getLong(at) + view.getInt(at + BatchFormat.LAST_OFFSET_DELTA)) {
+            throw new DamagedBatchException("two batches overlap at offset " + view.getLong(end));
         }
     }
 

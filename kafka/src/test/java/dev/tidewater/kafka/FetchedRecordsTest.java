@@ -192,6 +192,18 @@ class FetchedRecordsTest {
         assertThat(records.fetchOffset()).isZero();
     }
 
+    @Example
+    void neitherOfTwoBatchesThatOverlapIsTaken() {
+        ByteBuffer fetched = ByteBuffer.allocate(1_000);
+        for (long offset : new long[] {0, 65, 2}) {
+            fetched.put(MemoryRecords.withRecords(offset, Compression.NONE, new SimpleRecord(new byte[1]))
+                    .buffer());
+        }
+        FetchedRecords records = at(0);
+        assertThatThrownBy(() -> records.add(fetched.flip(), null)).isInstanceOf(DamagedBatchException.class);
+        assertThat(records.fetchOffset()).isEqualTo(1);
+    }
+
     @Property(tries = 2000)
     void nonsenseWithAValidChecksumStaysInBoundsOrIsReportedAsDamage(@ForAll long seed) {
         Random random = new Random(seed);
