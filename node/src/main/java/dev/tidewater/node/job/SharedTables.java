@@ -110,11 +110,15 @@ public final class SharedTables {
                                                 .toList()));
             }
         });
+        // A new source's earlier records count a millisecond before the savepoint's time, and need its rows by then.
+        long settledMs = Math.min(state.untilMs(), savepoint.job().timeMs() - 1);
         try (BlockingLog log = new BlockingLog(topics)) {
             TableUpdate.whole(
                             TableUpdate.Made.TIMELESS,
                             0,
-                            state.keeping(topic -> !remade.contains(topic)).movedTo(moved))
+                            state.keeping(topic -> !remade.contains(topic))
+                                    .movedTo(moved)
+                                    .cutAt(settledMs))
                     .recordsAt(log.end(layout.tableLog()))
                     .forEach(record -> log.append(layout.tableLog(), record));
         }

@@ -412,6 +412,9 @@ class JobRestoreTest {
         assertThat(requireNonNull(state.progress().get("moved-rates")).places())
                 .map(TableProgress.Place::offset)
                 .containsExactly(0L);
+        assertThat(state.untilMs())
+                .as("the first time that the new topic can change")
+                .isEqualTo(TIME_MS - 1);
         assertThat(heir.loadedBefore()).isEmpty();
         assertThat(heir.beginning().movedTables()).containsExactly("moved-rates");
     }
