@@ -119,6 +119,18 @@ class LoneBrokerTest {
     }
 
     @Test
+    void aLostFolderIsNamedAndGivenUp() throws Exception {
+        LogFiles log = new LogFiles(segment(0).resolveSibling(""));
+        await(() -> log.highWatermark() == 8);
+        brokers.kill(0);
+        Files.move(log.dir(), dir.resolve("lost"));
+        assertThat(reasonToWait()).contains(log.dir() + " (offsets 0 and later)");
+        goOnWithout();
+        brokers.startStopped();
+        await(() -> Files.exists(log.dir()));
+    }
+
+    @Test
     void aTrimIsNoLoss() throws Exception {
         try (Admin admin = Admin.create(client())) {
             admin.deleteRecords(Map.of(PARTITION, RecordsToDelete.beforeOffset(4)))
