@@ -25,7 +25,7 @@ by a vote of the next 500. It also guessed whether a source was steadily behind.
   Its cause sorts after those that waited, or a later stage would see one key's records of that millisecond in another order than the first stage did.
 - **The scan leaves out records that are late already,** or one device with an unset clock would hold back every backlog.
 - **The number of partitions is proved as their ends are.** It was up to 5 s old, so a prompt record in a new partition could have been rejected. That costs ten metadata requests a second for each thread with a ferry.
-  A broker that has not heard of the partition yet is still believed.
+  Every live broker [is asked](bugs/connectors-6.md).
 - **Time no longer waits for a topic's first record.** That helped only the first batch of a history that was written after the job began.
 - **Before format 5, heads are merged by timestamp,** since older nodes apply each copy as it comes. The other way was to stop the bridge for the length of a rolling upgrade.
 - **The frontier goes by the earlier of the agreed clock and the worker's own.** The agreed one follows a broker that is up to 5 s ahead, which would have made prompt records late.

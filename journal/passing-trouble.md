@@ -61,4 +61,4 @@ A first fetch must not wait, since it tells a reader that it is at the end. So t
 The first guess was that this is all. But the same empty answer was taken as proof of a hole, on any version, and so a slow remote tier could have been reported as a loss of records.
 It now counts only once the broker has said that the offset is on its own disk. That was found by reading, and is shown against a scripted broker alone.
 
-A vendor's tiers that do not answer that question are still taken for a disk.
+A broker that cannot answer that question proves no hole in this way ([J-24](bugs/J-24.md)).

@@ -21,8 +21,7 @@ then been elected, was never asked ([tally-1](bugs/tally-1.md)). With three scri
 A record is saved once two replicas have it. If a later leader has saved one, two replicas know its epoch, and at most one of them is excused. So the proof does not
 rest on the list of in-sync replicas at all. Tidewater's own topics acknowledge nothing before it is saved.
 
-A bridged topic may acknowledge a record that only its leader has. The proof finds that leader too if it can be reached, since it waits 300 ms for a veto from any broker
-that Kafka lists as alive. If it cannot be reached, the record counts as arriving when a second replica gets it.
+A bridged topic may acknowledge a record that only its leader has. A bridge therefore waits for every replica that Kafka lists as alive. Other proofs wait 300 ms for its veto.
 
 ## Wrong guesses
 
@@ -34,4 +33,4 @@ The first version also took a replica for silent if it answered that the epoch w
 ## Cost
 
 Nothing while all replicas are in sync, or while the missing one is fenced. A replica that is catching up gets one request for each proof. If a worker cannot reach it,
-each proof takes 300 ms. A partition with four or more replicas has no proof while two of them are down.
+each proof takes 300 ms, and a bridge waits. A partition with four or more replicas has no proof while two of them are down.

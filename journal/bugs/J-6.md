@@ -1,14 +1,14 @@
 # J-6: a good input could still be rejected
 
-**Found by** reading the manual's caveats. It has four cases, of which two are fixed.
+**Found by** reading the manual's caveats. It has four cases, of which three are fixed.
 
 ## An input behind an earlier call's task
 
 - **How it showed.** A call returned and left a task looping in the job's pool. A later input waited behind it, was parked, and `stuck-inputs = skip` rejected it.
 - **Cause.** The second try takes place in a new process, but the replay starts the task again.
-- **Fix.** Before that try, `EarlierTasks` lists the other threads that are in the code of the job's jar. If the try hangs while one of them still is, in a pool or computing, the hang names the thread. The leader then leaves the input to an operator.
-- **Cost.** Each such try begins 200 ms later. In a job that always keeps a task running, a stuck input waits for an operator in spite of the setting.
-- **What it misses.** A thread outside Java's pools that holds a lock and uses no processor looks like a library's idle thread. A task that another bin's call starts during the try is not listed either.
+- **Fix.** Before that try, `EarlierTasks` lists the other threads that are in the code of the job's jar. If the try hangs while one of them still is, idle or not, the hang names the thread. So it does for a thread that began later, if other calls have run meanwhile, and for a lock or a semaphore that the try waits for. The leader then leaves the input to an operator.
+- **A first version** excused the input only for a thread that was in a pool or computing. But an idle thread that holds a lock looks just like a library's idle thread.
+- **Cost.** Each such try begins 200 ms later. In a job that always has a thread of its own, a stuck input waits for an operator in spite of the setting.
 - **Tests.** `SharedPoolTest` and `ParkedBinsTest`.
 
 ## A record on its way when an upgrade adds `records()`
@@ -18,14 +18,17 @@
 - **Cost.** Each copy of a misplaced or bridged record grows by about 30 bytes and its headers, and each waiting record by 9 bytes and its headers. Both allocate. An event that runs at once in its own lane pays nothing.
 - **Tests.** `KeptEnvelopeTest`, and the simulator's `WholeRecordsTest`.
 
-## Open: an added source's records from before the version's time
+## An added source's records from before the version's time
 
-The source's lanes begin under the version before, which lacks the source and rejects its records. They are in the job's rejects, and can be sent again. `ReshapingTest` shows it. No fix has been built. There are two designs:
+The source's lanes begin under the version before, which lacked the source and rejected its records.
 
-| Design | What it needs |
+| Design | Verdict |
 |---|---|
-| The lane stops at its first event until it knows the version | The announcement lies behind that event in the log, so the engine, the reference and `verify` must all look ahead. An upgrade that is never finished would hold up savepoints. |
-| An event waits in the agenda for the next whole second, again and again, until the version has begun | It needs no look ahead. But savepoints and resizes carry waiting records only for bridges, and must first learn to carry these, or a visible reject becomes a silent loss. |
+| The lane stops at its first event until it knows the version | The announcement lies behind that event in the log, so the engine, the reference and `verify` would all have to look ahead. Not built. |
+| An event waits in the agenda for the next whole second, again and again, and the source's first version begins at one | Chosen (`Graph.awaits`). A savepoint carries such events, since refusing a final one would leave the job with no way on. |
+
+A source that a version has removed still rejects its records, and one that 0.5.0 added replays as it did. Each early record is put off once a second, so a distant `upgrade --at` with busy producers is costly.
+The version begins up to a second later in that source. The test is `ReshapingTest.anAddedSourcesEarlyRecordIsNotRejected`.
 
 ## Open: a worker of 0.4.0 in a rolling upgrade
 

@@ -21,3 +21,8 @@ the same times, and is wrong for one. It cannot give each record its own stamp e
 `FerryTest.aLongRunOfMisdatedRecordsIsOutvotedToo` asks for the first reading, and is expected to fail.
 
 **Ended** by [declared time](../declared-bridge-time.md). Records are sorted by their own timestamps, which gives up the order of offsets. Test: `FerryTest.misdatedRecordsChangeNoOthersTime`.
+
+## A broker that had not heard of a new partition
+
+Any one broker's count of the partitions was believed, so a prompt record in a new partition could be late. `PartitionCensus` now asks every live broker, and goes by the oldest answer. Tables and savepoints use the same count.
+That takes ten small requests a second to each broker from each thread that counts, and time waits for any live broker that is silent. The test is `DeposedLeaderTest.partitionsAreNotCountedWithoutABrokerThatMayLeadANewOne`.

@@ -25,3 +25,10 @@
   `DeposedLeaderTest.aSuccessorThatJoinedTheInSyncReplicasLateIsAskedToo` is expected to fail.
 
 **Ended** by [asking every replica](../proving-an-end.md). That test now passes.
+
+## A record that only one broker has
+
+A silent replica that was out of sync was excused after 300 ms, although it might be a new leader with records of its own. A bridge now waits for every replica that Kafka lists as alive.
+The test is `DeposedLeaderTest.aBridgeWaitsForALiveReplicaThatMayBeTheOnlyOneWithARecord`.
+
+What is left is a limit. If every broker that a worker can reach says that a replica is dead, the worker gets the same answers whether it is, or has come back and been elected unseen. To wait there is to stop for each dead broker.

@@ -36,6 +36,7 @@ final class EndProof {
     private final Route route;
     private final Routes routes;
     private final LoopTime time;
+private final boolean awaitsAllAlive;
     private final Function<Broker, CompletableFuture<Long>> ask;
     /// All are for `leaderEpoch`.
     private final Map<Broker, CompletableFuture<Long>> answers = new HashMap<>();
@@ -44,8 +45,10 @@ final class EndProof {
     private long dueNs = Long.MAX_VALUE;
     private long vetoDueNs = Long.MAX_VALUE;
 
-    /// @param ask puts the question to one replica, naming the route's epoch
-    EndProof(Route route, Routes routes, LoopTime time, Function<Broker, CompletableFuture<Long>> ask) {
+    /// @param awaitsAllAlive whether a record counts that only one broker has, so that no live one can be done without
+/// @param ask puts the question to one replica, naming the route's epoch
+    EndProof(Route route, Routes routes, LoopTime time, boolean awaitsAllAlive, Function<Broker, CompletableFuture<Long>> ask) {
+this.awaitsAllAlive = awaitsAllAlive;
         this.routes = routes;
         this.time = time;
         this.route = route;
@@ -109,7 +112,7 @@ final class EndProof {
         }
         dueNs = Math.min(dueNs, nowNs + DROPPED_NS);
         vetoDueNs = Math.min(vetoDueNs, nowNs + VETO_NS);
-        if (silent >= SAVING_REPLICAS) {
+        if (silent >= SAVING_REPLICAS || (awaitsAllAlive && mayBeVetoed)) {
             routes.refreshSoon();
         } else if (isProved && (!mayBeVetoed || time.reached(vetoDueNs))) {
             result.complete(end.resultNow());

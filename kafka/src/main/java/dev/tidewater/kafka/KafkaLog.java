@@ -1,5 +1,6 @@
 package dev.tidewater.kafka;
 
+import java.util.stream.Stream;
 import static dev.tidewater.kafka.LoopTime.MS;
 
 import dev.tidewater.core.log.Appender;
@@ -40,6 +41,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     private final Routes routes;
     private final ProducerIdentity identity;
     private final OffsetQueries offsets;
+    private final PartitionCensus census;
     private final Fetcher fetcher;
     private final KafkaLandmarks landmarks;
     private final SentWatch sent;
@@ -56,6 +58,7 @@ public final class KafkaLog implements Log, AutoCloseable {
             routes = new Routes(config, network);
             identity = new ProducerIdentity(config, network, routes);
             offsets = new OffsetQueries(routes, time);
+census = new PartitionCensus(routes, time);
             fetcher = new Fetcher(config, network, routes, offsets);
             landmarks = new KafkaLandmarks(routes, fetcher);
             sent = new SentWatch(landmarks, fetcher::onLoss, time);
@@ -213,12 +216,13 @@ public final class KafkaLog implements Log, AutoCloseable {
 
     @Override
     public long partitionsAgeMs(String topic) {
-        return routes.descriptionAgeMs(topic);
+        return census.ageMs(topic);
     }
 
     @Override
     public void recountPartitions() {
-        routes.refreshSoon();
+routes.refreshSoon();
+census.recount();
     }
 
     @Override
@@ -281,7 +285,7 @@ public final class KafkaLog implements Log, AutoCloseable {
 
     @Override
     public List<String> silentFollowers() {
-        return offsets.silentFollowers();
+        return Stream.concat(offsets.silentFollowers().stream(), census.silent()).distinct().sorted().toList();
     }
 
     @Override

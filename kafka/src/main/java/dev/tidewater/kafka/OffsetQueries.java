@@ -63,7 +63,7 @@ final class OffsetQueries {
         return ask(route, Bound.START, null);
     }
 
-    /// Any records before this offset are in remote storage alone.
+    /// Any records before this offset may be in remote storage alone.
     CompletableFuture<Long> localStart(Route route) {
         return ask(route, Bound.LOCAL_START, null);
     }
@@ -92,8 +92,7 @@ final class OffsetQueries {
         proofs.add(new EndProof(
                 route,
                 routes,
-                time,
-                replica -> ask(route, replica.equals(route.leader) ? bound : Bound.LEADERS_END, replica)));
+                time, bound == Bound.LEADERS_END, replica -> ask(route, replica.equals(route.leader) ? bound : Bound.LEADERS_END, replica)));
         time.wakeAt(time.nowNs());
         return proofs.getLast().result;
     }
@@ -191,7 +190,7 @@ final class OffsetQueries {
                         } else if (error == Errors.UNKNOWN_LEADER_EPOCH && query.isToOutOfSyncReplica()) {
                             query.result().complete(result.offset()); // It knows of no later leader either.
                         } else if (error == Errors.UNSUPPORTED_VERSION && query.bound() == Bound.LOCAL_START) {
-                            query.result().complete(0L); // Such a broker has no tiers.
+                            query.result().complete(Long.MAX_VALUE); // A vendor's tiers may hold any record.
                         } else if (error != Errors.NONE && !Api.isTransient(error)) {
                             query.result()
                                     .completeExceptionally(new KafkaException(partition + ": " + Api.describe(error)));

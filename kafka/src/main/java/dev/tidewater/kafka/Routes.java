@@ -48,8 +48,6 @@ final class Routes {
         @Nullable
         MetadataResponseTopic described;
 
-        /// When the latest question was sent that such a description has answered.
-        long askedNs = Long.MIN_VALUE / 2;
 
         long missingSinceNs;
     }
@@ -109,11 +107,6 @@ final class Routes {
         route(new Partition(name, 0));
         Watched topic = requireNonNull(topics.get(name));
         return topic.described == null ? 0 : requireNonNull(topic.identity).partitions();
-    }
-
-    /// How old the answer of [#partitions] is, which must have been called.
-    long descriptionAgeMs(String name) {
-        return Math.ceilDiv(time.exactNs() - requireNonNull(topics.get(name)).askedNs, MS);
     }
 
     /// The brokers that the latest answer listed.
@@ -234,7 +227,7 @@ final class Routes {
         for (MetadataResponseTopic described : answer.topics()) {
             Watched topic = topics.get(described.name());
             if (topic != null && topic.gap == null) {
-                apply(topic, described, sentNs);
+                apply(topic, described);
             }
         }
         boolean complete = topics.values().stream()
@@ -245,7 +238,7 @@ final class Routes {
         }
     }
 
-    private void apply(Watched topic, MetadataResponseTopic described, long sentNs) {
+    private void apply(Watched topic, MetadataResponseTopic described) {
         String name = described.name();
         Errors error = Errors.forCode(described.errorCode());
         TopicIdentity known = topic.identity == null ? recorded.get(name) : topic.identity;
@@ -269,7 +262,6 @@ final class Routes {
         }
         topic.identity = seen.partitions() > topic.identity.partitions() ? seen : topic.identity;
         topic.described = described;
-        topic.askedNs = Math.max(topic.askedNs, sentNs);
         findLeaders(topic, described);
     }
 

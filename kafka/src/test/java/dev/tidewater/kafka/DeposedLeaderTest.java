@@ -70,6 +70,7 @@ class DeposedLeaderTest {
         assertThat(join(log.endOffset(PARTITION))).isEqualTo(10);
         assertThat(end).isNotDone();
         brokers.forEach(broker -> broker.belief = new Belief(0, 4, List.of(0, 1), 10, 11));
+brokers.forEach(broker -> broker.fenced = Set.of(2));
         assertThat(join(end)).isEqualTo(11);
     }
 
@@ -92,6 +93,7 @@ class DeposedLeaderTest {
         assertThat(end).isNotDone();
         assertThat(log.silentFollowers()).containsExactly(brokers.get(2).address());
         brokers.forEach(broker -> broker.belief = new Belief(0, 4, List.of(0, 1), 10, 11));
+brokers.forEach(broker -> broker.fenced = Set.of(2));
         assertThat(join(end)).isEqualTo(11);
         assertThat(log.stalledMs()).isZero();
         assertThat(log.silentFollowers()).isEmpty();
@@ -146,6 +148,37 @@ class DeposedLeaderTest {
             brokers.set(id, new ScriptedBroker(brokers, new Belief(2, 5, List.of(1, 2), 20, 21)));
         }
         assertThat(join(end)).isEqualTo(21);
+    }
+
+    /// A scan needs only what two replicas have, so its answer shows that the bridge's has had its time.
+    @Test
+    void aBridgeWaitsForALiveReplicaThatMayBeTheOnlyOneWithARecord() throws IOException {
+        brokers.forEach(broker -> broker.belief = new Belief(0, 4, List.of(0, 1), 10, 11));
+        brokers.get(2).close();
+        assertThat(join(log.provenEnd(PARTITION))).isEqualTo(10);
+
+        CompletableFuture<Long> end = log.leadersEnd(PARTITION);
+        assertThat(List.of(join(log.provenEnd(PARTITION)), join(log.provenEnd(PARTITION)))).containsOnly(10L);
+        brokers.set(2, new ScriptedBroker(brokers, new Belief(2, 5, List.of(2), 20, 21)));
+
+        assertThat(join(end)).isEqualTo(21);
+    }
+
+    @Test
+    void partitionsAreNotCountedWithoutABrokerThatMayLeadANewOne() throws IOException {
+        brokers.get(2).close();
+        for (int round = 0; round < 3; round++) {
+            assertThat(isCounted()).isFalse();
+            assertThat(join(log.endOffset(PARTITION))).isEqualTo(10);
+        }
+
+        brokers.set(2, new ScriptedBroker(brokers, brokers.getFirst().belief));
+        log.await("the count", Rig.TIMEOUT, this::isCounted);
+    }
+
+    private boolean isCounted() {
+        log.recountPartitions();
+        return log.partitionsAgeMs(ScriptedBroker.TOPIC) < Duration.ofDays(1).toMillis();
     }
 
     @Test

@@ -62,7 +62,6 @@ class OtherKafkasTest {
 
     /// Before version 8 of ListOffsets, a broker cannot say which records are on its own disk.
     @Test
-    @KnownBug(id = "J-24", failsWith = "a record in a slow tier counts as lost")
     void aRemoteReadThatTimesOutIsNoLoss() throws IOException {
         try (ScriptedBroker broker = new ScriptedBroker(cluster, BELIEF)) {
             cluster.add(broker);

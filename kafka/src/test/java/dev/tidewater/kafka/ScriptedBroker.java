@@ -1,5 +1,6 @@
 package dev.tidewater.kafka;
 
+import java.util.Set;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -58,7 +59,10 @@ final class ScriptedBroker implements AutoCloseable {
     /// Its one record, at offset 0, is in remote storage. Like Kafka 3.7, it reads that only within the fetch's wait.
     volatile int remoteReadMs;
 
-    volatile Belief belief;
+    /// The brokers whose sessions have ended, which Kafka no longer lists.
+volatile Set<Integer> fenced = Set.of();
+
+volatile Belief belief;
     /// What its metadata says, if that is not its belief.
     volatile @Nullable Belief described;
 
@@ -138,7 +142,8 @@ final class ScriptedBroker implements AutoCloseable {
                         .setNodeId(cluster.indexOf(broker))
                         .setHost(HOST)
                         .setPort(broker.server.getLocalPort())));
-        var partition = new MetadataResponsePartition()
+        answer.brokers().removeIf(broker -> fenced.contains(broker.nodeId()));
+var partition = new MetadataResponsePartition()
                 .setLeaderId(now.leader())
                 .setLeaderEpoch(now.epoch())
                 .setReplicaNodes(cluster.stream().map(cluster::indexOf).toList())

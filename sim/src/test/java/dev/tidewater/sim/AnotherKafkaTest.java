@@ -192,6 +192,23 @@ class AnotherKafkaTest {
     }
 
     @Test
+    void aSavedChangeThatIsDatedAheadReplacesNoLaterOne() throws IOException {
+        try (Shop shop = new Shop(1, AnotherKafkaTest::joined)) {
+            World next = shop.anotherKafka();
+            Shop.first(shop.kafka(), "rows").setProducersClock(ms -> ms);
+            shop.send(shop.kafka(), "rows", "first");
+            shop.send(shop.kafka(), "rows", "replaced", shop.scheduler.wallMs() + 70_000);
+            shop.restore(shop.stop(), next, NEW_INPUT);
+            shop.send(next, "rows", "latest");
+            shop.pass(45);
+            shop.send(next, "in", "event");
+            shop.pass(5);
+
+            assertThat(Shop.read(next, "out")).containsExactly("event@latest 1");
+        }
+    }
+
+    @Test
     void aTableThatIsLoadedFirstPrecedesEventsFromBeforeTheSavepoint() throws IOException {
         try (Shop shop = new Shop(1, flow -> flow.source("in", TEXT, TEXT))) {
             World next = shop.anotherKafka();

@@ -1,5 +1,8 @@
 package dev.tidewater.sim;
 
+import java.util.Set;
+import dev.tidewater.api.graph.GraphChange;
+import dev.tidewater.api.graph.Graph;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,7 +16,6 @@ import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.workload.Shapes;
-import dev.tidewater.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -113,16 +115,30 @@ class ReshapingTest {
     }
 
     @Test
-    @KnownBug(id = "J-6", failsWith = "version at this time has no")
     void anAddedSourcesEarlyRecordIsNotRejected() {
         IntStream.range(1, 3).forEach(this::reshape);
         scene.cluster.extend(Shapes.wiredFor(scene.world.layout(), 3));
-        partitionOf("added.in").produce(new Stored.Payload(new byte[] {'k'}, new byte[] {'b'}, Map.of()));
+IntStream.range(0, 20).forEach(_ -> partitionOf("added.in").produce(new Stored.Payload(new byte[] {'k'}, new byte[] {'b'}, Map.of())));
+        scene.pass(5);
+        scene.cluster.workers().forEach(Node::kill);
+        scene.cluster.workers().forEach(Node::start);
         reshape(3);
+        scene.pass(3);
 
+        assertThat(partitionOf("added-own.out").records()).isNotEmpty();
         assertThat(partitionOf("job.rejects").records())
                 .map(reject -> new String(reject.payload().headers().get("tidewater.reason"), UTF_8))
                 .allMatch(reason -> reason.contains("an unlucky hash"));
+    }
+
+    @Test
+    void aSourceThatHasBeenRemovedKeepsNoRecordWaiting() {
+        Graph first = scene.world.layout().graph();
+        Graph added = Shapes.changeTo(scene.world.layout(), Shapes.idAfter(JobVersion.FIRST_ID, 3)).next();
+        Graph removed = new GraphChange(added, first, Set.of()).next();
+
+        assertThat(first.nodes()).anyMatch(first::awaits);
+        assertThat(removed.nodes()).noneMatch(removed::awaits);
     }
 
     @Test

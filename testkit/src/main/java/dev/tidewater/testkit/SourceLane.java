@@ -108,8 +108,14 @@ public final class SourceLane {
         }
         clock.accept(input.timestampMs(), signal, isKeyed, isMisplaced && datesStrays);
         long timeMs = clock.timeMs();
-        while (!waiting.isEmpty() && waiting.element().timeMs() <= timeMs) {
+        
+while (!waiting.isEmpty() && waiting.element().timeMs() <= timeMs) {
             Waiting due = waiting.remove();
+            if (awaitsSource(due.timeMs())) {
+                long throughMs = awaitsSource(timeMs) ? timeMs : due.timeMs();
+                waiting.add(new Waiting(Graph.endOfWaitMs(throughMs + 1), due.cause(), due.input()));
+                continue;
+            }
             run.fireThrough(due.timeMs());
             run.apply(
                     due.timeMs(),
@@ -148,6 +154,8 @@ public final class SourceLane {
             waiting.add(new Waiting(ownMs, Causes.ofEvent(place.lane(), place.offset()), input));
         } else if (signal instanceof Signal.Dated && isUnawaited(input, ownMs)) {
             run.reject(timeMs, key, input.value(), MISPLACED);
+        } else if (key != null && isKeyed && input.origin() == null && awaitsSource(timeMs) && !StageRun.isTooLarge(key, input.value())) {
+            waiting.add(new Waiting(Graph.endOfWaitMs(timeMs + 1), Causes.ofEvent(read, input.offset()), input));
         } else {
             lateMs = signal instanceof Signal.Dated ? Math.max(0, timeMs - ownMs) : 0;
             run.apply(timeMs, Causes.ofEvent(read, input.offset()), key, input.value(), input.envelope());
@@ -179,6 +187,10 @@ public final class SourceLane {
             Lane last = new Lane(lane.stage(), Integer.MIN_VALUE + read.index());
             run.apply(timeMs, Causes.ofEvent(last, copy.offset()), copy.key(), copy.value(), copy.envelope());
         }
+    }
+
+    private boolean awaitsSource(long timeMs) {
+        return run.graph(ANY_KEY, timeMs).awaits(run.root(ANY_KEY, timeMs));
     }
 
     /// A source's lane has one version for all keys.
@@ -299,7 +311,8 @@ public final class SourceLane {
     public void upgrade(int number, long atMs, Graph graph) {
         if (number > version) {
             version = number;
-            long fromMs = Math.max(atMs, (graph.rules() >= Rules.FIFTH ? stampMs() : timeMs()) + 1);
+            long earliestMs = Math.max(atMs, (graph.rules() >= Rules.FIFTH ? stampMs() : timeMs()) + 1);
+long fromMs = awaitsSource(timeMs()) ? Graph.endOfWaitMs(earliestMs) : earliestMs;
             run.upgrade(_ -> true, fromMs, graph);
             declare(fromMs);
             newRulesMs = graph.rules() >= Rules.FOURTH ? Math.min(newRulesMs, fromMs) : newRulesMs;

@@ -71,6 +71,21 @@ public record Graph(
         return new Graph(name, List.copyOf(all), unguarded, loader, rules, numbering, whole, tables);
     }
 
+    /// Whether a root stands for a source that an upgrade is adding, and no version so far has had. Its events wait
+    /// from one whole second to the next, and its first version begins at one. No lane thus has to look ahead.
+    public boolean awaits(Node root) {
+        return Vacancy.isAt(root) && wiredStageOf(root).keepsEarly() && wiredStageOf(root).since() > numbering.sourcesThrough();
+    }
+
+    /// The first time from this one on at which such a wait can end.
+    public static long endOfWaitMs(long timeMs) {
+        return Math.ceilDiv(timeMs, 1_000) * 1_000;
+    }
+
+    Wiring.Stage wiredStageOf(Node node) {
+        return wiring.stages().get(stageOf(node.id()));
+    }
+
     /// Without those that [#within] has added.
     public List<Node> declaredNodes() {
         return nodes.stream().filter(node -> !Vacancy.isAt(node)).toList();

@@ -1,5 +1,6 @@
 package dev.tidewater.api.graph;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -19,12 +20,13 @@ import java.util.stream.Stream;
 ///     the highest number down.
 /// @param retired the numbers of dropped operators, whose timers may still be set
 /// @param drops how often each `OPERATOR/STATE` has been dropped
-public record Numbering(Map<String, Integer> operators, List<Integer> retired, Map<String, Integer> drops) {
+/// @param sourcesThrough the latest revision of the [Wiring] that added a source which an earlier version has had
+public record Numbering(Map<String, Integer> operators, List<Integer> retired, Map<String, Integer> drops, @JsonInclude(JsonInclude.Include.NON_DEFAULT) int sourcesThrough) {
     /// That of a job's first version, and of every version from before format 5.
     public static Numbering byPlace(List<Node> nodes) {
         Map<String, Integer> places = new TreeMap<>();
         Graph.keyedAmong(nodes).forEach(keyed -> places.put(keyed.name(), keyed.id()));
-        return new Numbering(places, List.of(), Map.of());
+        return new Numbering(places, List.of(), Map.of(), 0);
     }
 
     /// What a state's cells are called. One that comes back after it was dropped does not find its old cells.
@@ -65,7 +67,12 @@ public record Numbering(Map<String, Integer> operators, List<Integer> retired, M
                 numbers.put(operator.name(), unusedFor(operator, next, numbers, retired));
             }
         }
-        return new Numbering(numbers, List.copyOf(retired), drops);
+        int sourcesThrough = old.declaredNodes().stream()
+                .map(old::wiredStageOf)
+                .filter(Wiring.Stage::keepsEarly)
+                .mapToInt(Wiring.Stage::since)
+                .reduce(old.numbering().sourcesThrough, Math::max);
+        return new Numbering(numbers, List.copyOf(retired), drops, sourcesThrough);
     }
 
     /// Its place, if that will do, or else the least number that puts its timers in order with the others, if any does.

@@ -5,7 +5,8 @@ import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import java.util.List;
 
-/// Stands in for a stage that a job has, and one of its versions lacks. Nothing reads it, and it rejects any input.
+/// Stands in for a stage that a job has, and one of its versions lacks. Nothing reads it, and it rejects any input
+/// that does not wait for a later version.
 
 final class Vacancy implements Codec<Object> {
     private final Wiring.Stage stage;

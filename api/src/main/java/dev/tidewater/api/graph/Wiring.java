@@ -1,5 +1,6 @@
 package dev.tidewater.api.graph;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -22,7 +23,12 @@ public record Wiring(List<Stage> stages) {
     /// @param name the topic that it reads, or the name of its exchange
     /// @param feeders the stages that send to its exchange, which all come before it
     /// @param since the revision that added it
-    public record Stage(Kind kind, String name, List<Integer> feeders, List<Sink> sinks, int since) {
+    /// @param keepsEarly whether it is an added source whose records wait for its first version; see [Graph#awaits]
+    public record Stage(Kind kind, String name, List<Integer> feeders, List<Sink> sinks, int since, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepsEarly) {
+        public Stage(Kind kind, String name, List<Integer> feeders, List<Sink> sinks, int since) {
+            this(kind, name, feeders, sinks, since, false);
+        }
+
         /// Whether this is its source or exchange, or for a bridge the source that it copies to.
         boolean hasRoot(Node node) {
             return switch (kind) {
@@ -111,7 +117,8 @@ public record Wiring(List<Stage> stages) {
                 List<Integer> feeders = stage.feeders.stream()
                         .map(feeder -> indexIn(all, wanted.get(feeder)::isSameAs))
                         .toList();
-                all.add(new Stage(stage.kind, stage.name, feeders, List.of(), next));
+                boolean keepsEarly = stage.kind == Kind.SOURCE && version.rules() >= Rules.SIXTH;
+all.add(new Stage(stage.kind, stage.name, feeders, List.of(), next, keepsEarly));
             }
             int index = indexIn(all, stage::isSameAs);
             Stage known = all.get(index);
@@ -125,7 +132,7 @@ public record Wiring(List<Stage> stages) {
                             known.name,
                             known.feeders,
                             Stream.concat(known.sinks.stream(), added).toList(),
-                            known.since));
+                            known.since, known.keepsEarly));
         }
         return new Wiring(List.copyOf(all));
     }

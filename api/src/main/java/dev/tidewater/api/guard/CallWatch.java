@@ -1,5 +1,6 @@
 package dev.tidewater.api.guard;
 
+import java.util.Optional;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -55,7 +56,11 @@ final class CallWatch {
         return isHungry;
     }
 
-    Thread thread() {
+    Guard guard() {
+return guard;
+}
+
+Thread thread() {
         return guard.caller.thread();
     }
 
@@ -142,9 +147,7 @@ final class CallWatch {
             return; // A second try would be parked, so a call that may be holding it up gets to hang first.
         }
         String why = "it had not ended after " + spentNs / 1_000_000 + " ms of its time"
-                + guard.earlierTasks
-                        .obstacle(spentNs)
-                        .map(task -> Hang.BEHIND_TASK + task.getName())
+                + Optional.ofNullable(guard.earlierTasks).flatMap(earlier -> earlier.obstacle(thread)).map(task -> Hang.BEHIND_TASK + task)
                         .orElse("");
         isReplaced = guard.giveUp(new Hang(why, Failure.textOf(stack)));
         if (isReplaced) {

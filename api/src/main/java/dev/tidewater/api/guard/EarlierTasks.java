@@ -1,68 +1,80 @@
 package dev.tidewater.api.guard;
 
-import java.lang.management.ManagementFactory;
+import java.util.concurrent.locks.StampedLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.Semaphore;
+import java.util.Objects;
+import java.util.List;
+
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ForkJoinPool;
-import java.util.concurrent.ThreadPoolExecutor;
+
+
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
-/// The job's own threads that were in its code before the try of a stuck input began. That input did not start their
-/// work, so if it hangs behind one of them, it may be a good input.
+/// What other calls may have left in the way of a stuck input's try. If it hangs beside any of that, it may be a good
+/// input. Nothing shows what an idle thread holds, or whose task a thread runs, so every doubt counts for the input.
 final class EarlierTasks {
-    static final EarlierTasks NONE = new EarlierTasks(Map.of());
-
     /// In this time a task of the call just before gets under way, and a short one ends.
     private static final Duration SETTLING = Duration.ofMillis(200);
 
-    private static final Set<String> POOLS = Set.of(ThreadPoolExecutor.class.getName(), ForkJoinPool.class.getName());
+    /// A thread can leave the job's code, or end, and still hold one of these.
+    private static final Set<Class<?>> LOCKS = Set.of(ReentrantLock.class, ReentrantReadWriteLock.class, StampedLock.class, Semaphore.class);
 
-    /// The processor time that each had used.
-    private final Map<Thread, Long> usedNs;
+    private final Guard guard;
+    private final long otherCalls;
+    private final List<Thread> earlier;
 
-    private EarlierTasks(Map<Thread, Long> usedNs) {
-        this.usedNs = usedNs;
+    private EarlierTasks(Guard guard) {
+        this.guard = guard;
+        this.otherCalls = otherCalls();
+        this.earlier = tasks();
     }
 
-    static EarlierTasks find() {
+    static EarlierTasks find(Guard guard) {
         long endNs = System.nanoTime() + SETTLING.toNanos();
         for (long leftNs; (leftNs = endNs - System.nanoTime()) > 0; ) {
             LockSupport.parkNanos(leftNs);
         }
-        Map<Thread, Long> found = new HashMap<>();
-        Thread.getAllStackTraces().forEach((thread, stack) -> {
-            if (isInJob(stack)) {
-                found.put(thread, usedNs(thread));
-            }
-        });
-        Watchdog.watches().forEach(watch -> found.remove(watch.thread()));
-        return new EarlierTasks(found);
+        return new EarlierTasks(guard);
     }
 
-    /// One that is still in the job's code, and either takes a place in a pool or has computed for a tenth of the
-    /// try's time. A library's thread that waits for work does neither.
-    Optional<Thread> obstacle(long tryNs) {
-        return usedNs.entrySet().stream()
-                .filter(task -> {
-                    StackTraceElement[] stack = task.getKey().getStackTrace();
-                    return isInJob(stack)
-                            && (Stream.of(stack).anyMatch(frame -> POOLS.contains(frame.getClassName()))
-                                    || usedNs(task.getKey()) - task.getValue() > tryNs / 10);
-                })
-                .map(Map.Entry::getKey)
-                .findFirst();
+    /// Names a thread that is in the job's code, unless only the try can have started it, or else a lock's holder.
+    Optional<String> obstacle(Thread hung) {
+        boolean wasAlone = otherCalls == otherCalls();
+        return tasks().stream()
+                .filter(task -> !task.equals(hung) && (!wasAlone || earlier.contains(task)))
+                .map(Thread::getName)
+                .findFirst()
+                .or(() -> Optional.ofNullable(LockSupport.getBlocker(hung))
+                        .map(blocker -> blocker.getClass().getNestHost())
+                        .filter(LOCKS::contains)
+                        .map(lock -> "that holds its " + lock.getSimpleName()));
+    }
+
+    /// Changes whenever another thread of the worker begins or ends a call.
+    private long otherCalls() {
+        return Watchdog.watches().stream()
+                .map(CallWatch::guard)
+                .filter(other -> !other.equals(guard) && Objects.equals(other.process, guard.process))
+                .mapToLong(Guard::call)
+                .sum();
+    }
+
+    private static List<Thread> tasks() {
+        Map<Thread, StackTraceElement[]> stacks = new HashMap<>(Thread.getAllStackTraces());
+        Watchdog.watches().forEach(watch -> stacks.remove(watch.thread()));
+        stacks.values().removeIf(stack -> !isInJob(stack));
+        return List.copyOf(stacks.keySet());
     }
 
     /// Java's classes are in modules, and the engine's loader has a name.
     private static boolean isInJob(StackTraceElement[] stack) {
         return Stream.of(stack).anyMatch(frame -> frame.getModuleName() == null && frame.getClassLoaderName() == null);
-    }
-
-    private static long usedNs(Thread thread) {
-        return ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
     }
 }

@@ -24,7 +24,7 @@ public final class Guard {
     /// Null outside a worker.
     volatile @Nullable JobProcess process;
 
-    volatile EarlierTasks earlierTasks = EarlierTasks.NONE;
+    volatile @Nullable EarlierTasks earlierTasks;
     volatile Limits limits = Limits.USUAL;
     volatile @Nullable LimitExceeded stop;
     volatile long timedNs = System.nanoTime() - TIMED_LATELY_NS;
@@ -145,12 +145,12 @@ public final class Guard {
     /// Looks for work that the job has under way, which a hang during this turn then names. It takes a while.
     public void noteEarlierTasks() {
         if (process != null) {
-            earlierTasks = EarlierTasks.find();
+            earlierTasks = EarlierTasks.find(this);
         }
     }
 
     public void endTurn() {
-        earlierTasks = EarlierTasks.NONE;
+        earlierTasks = null;
         JobProcess own = process;
         if (own != null) {
             own.turn.release();

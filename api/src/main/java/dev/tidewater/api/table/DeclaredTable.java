@@ -59,6 +59,11 @@ public final class DeclaredTable<K, V> extends ComputedView<Map<K, V>> implement
         return hasJsonKeys;
     }
 
+    /// The bytes that all spellings of a key have in common.
+    public byte[] plainKey(byte[] key) {
+        return hasJsonKeys ? JsonKeys.plain(key) : key;
+    }
+
     /// When a change with this timestamp takes effect, unless it comes late.
     public long effectiveMs(long stampMs) {
         return Math.ceilDiv(stampMs + delayMs, STEP_MS) * STEP_MS;

@@ -64,6 +64,7 @@ public final class BinRunner {
     private FormerRecords formerRecordsLeft;
 
     private final boolean hasSourceTime;
+private final boolean wasAdded;
 
     private final Committer committer;
     private final DueRunner dueRunner;
@@ -104,7 +105,8 @@ public final class BinRunner {
                 Entries.writeEventCause(out, splice.laneAt(committer.offset), Splice.inPartition(committer.offset));
         this.arrivalCause = out ->
                 Entries.writeArrivalCause(out, splice.laneAt(committer.offset), Splice.inPartition(committer.offset));
-        this.hasSourceTime = layout.hasSourceTime(stage);
+        this.wasAdded = layout.graph().wiring().stages().get(stage.index()).keepsEarly();
+this.hasSourceTime = layout.hasSourceTime(stage);
         setFormat(layout.spec().format());
     }
 
@@ -155,6 +157,16 @@ public final class BinRunner {
     /// Has a later version, with the same stages and channels, run the events and timers from its time on.
     public void addVersion(JobVersion version, Layout layout) {
         programs.add(version.number(), version.fromMs(), layout);
+    }
+
+    /// See [Graph#awaits].
+    public boolean awaitsSourceAt(long timeMs) {
+        return wasAdded && programs.at(timeMs).awaitsSource;
+    }
+
+    /// A version as it applies in a lane that learns of it at a time.
+    public JobVersion timed(JobVersion version, long laneMs) {
+        return awaitsSourceAt(laneMs) ? version.notBefore(Graph.endOfWaitMs(version.fromMs())) : version;
     }
 
     /// The number of the version that is in force at a time.
@@ -443,6 +455,13 @@ public final class BinRunner {
         step.cause = causeOf(origin);
         step.beginHabit(stage.index());
         String refusal = refusalOf(record, origin, timeMs);
+        if (refusal == null && origin == null && awaitsSourceAt(timeMs)) {
+            step.prefetcher.endKey();
+            keptCause.truncate(0);
+            eventCause.accept(keptCause);
+            keep(bin, Graph.endOfWaitMs(timeMs + 1), entry.set(keptCause), record.key(), record.value(), record.envelope());
+            return true;
+        }
         String rejection = refusal != null ? refusal : run(record, origin, timeMs);
         boolean isDone = !(aheadOfTimers && (rejection != null || hasTimedOutput(bin)))
                 && committer.finish(bin, rejection, record.value(), null);

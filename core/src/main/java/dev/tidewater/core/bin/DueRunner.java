@@ -1,5 +1,6 @@
 package dev.tidewater.core.bin;
 
+import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.KeyHash;
@@ -146,6 +147,10 @@ final class DueRunner {
         begin(bin, moment.timeMs, due);
         if (Entries.isTimer(due)) {
             return committer.finishTimer(bin, run(due), entry.value, output);
+        }
+        if (programs.at(moment.timeMs).awaitsSource) {
+            bin.agenda.add(Graph.endOfWaitMs(moment.timeMs + 1), Slice.of(due.toArray()));
+            return true;
         }
         step.beginHabit(stage);
         boolean isDone = committer.finish(bin, run(due), entry.value, output);

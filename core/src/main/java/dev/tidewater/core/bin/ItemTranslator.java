@@ -1,5 +1,6 @@
 package dev.tidewater.core.bin;
 
+import dev.tidewater.api.graph.Graph;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.State;
@@ -36,12 +37,15 @@ public final class ItemTranslator implements Exporter.Translator {
     /// not look like its repeat.
     private static final long LOST = 1L << 62;
 
-    private record Owner(String operator, String state, boolean isWindow) {}
+    private static final Agenda.Taker READ_AGAIN = (_, _) -> {};
+
+private record Owner(String operator, String state, boolean isWindow) {}
 
     private final Stage stage;
     private final boolean isBridged;
     private final boolean keepsForwards;
-    private final boolean resizes;
+    private final boolean savesEarly;
+private final boolean resizes;
     private final Reuse reuse;
     private final long cutMs;
     private final Agenda.Taker leftOut;
@@ -57,7 +61,7 @@ public final class ItemTranslator implements Exporter.Translator {
 
     /// For a savepoint, with the layout of the version that was in force at its time.
     public ItemTranslator(Layout layout, int stage, SaveOrder order) {
-        this(layout, stage, order.timeMs(), order.resizes(), order.reused(), (_, _) -> {});
+        this(layout, stage, order.timeMs(), order.resizes(), order.reused(), READ_AGAIN);
     }
 
     /// Gives the waiting records that it leaves out to `leftOut`.
@@ -71,7 +75,8 @@ public final class ItemTranslator implements Exporter.Translator {
         this.stage = layout.stage(stage);
         this.reuse = reused.getOrDefault(SavedStage.inputOf(layout, this.stage), Reuse.NONE);
         this.keepsForwards = resizes && layout.goesByStamps(this.stage);
-        this.isBridged = layout.hasSourceTime(this.stage);
+        this.savesEarly = leftOut.equals(READ_AGAIN) && layout.graph().awaits(layout.graph().nodes().get(this.stage.root()));
+this.isBridged = layout.hasSourceTime(this.stage);
         for (Node node : layout.graph().nodes()) {
             if (node instanceof Node.Keyed keyed && layout.stageOf(node.id()) == stage) {
                 boolean isWindow = keyed.function() instanceof FixedWindows;
@@ -149,9 +154,17 @@ public final class ItemTranslator implements Exporter.Translator {
                     savedOffset(original),
                     entries.value,
                     entries.envelope()));
+        } else if (savesEarly && hasWaitedForVersion(timeMs)) {
+            Origin event = Entries.eventOf(entries.cause);
+            out.accept(new Item.Waiting(entries.key, cutMs, event.lane().index(), event.offset(), entries.value, entries.envelope()));
         } else {
             leftOut.take(timeMs, entry);
         }
+    }
+
+    /// Whether the entry in hand has been put off for its source's first version. A restored job reads on behind it.
+    private boolean hasWaitedForVersion(long timeMs) {
+        return timeMs == Graph.endOfWaitMs(cutMs) && entries.envelope().timestampMs() != timeMs;
     }
 
     /// A resized job goes on raising the origins of its copies, and a restored one does not.

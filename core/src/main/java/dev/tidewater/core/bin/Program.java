@@ -1,5 +1,6 @@
 package dev.tidewater.core.bin;
 
+import dev.tidewater.api.graph.Graph;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.ByteWriter;
@@ -41,6 +42,10 @@ final class Program {
     final Layout layout;
     final boolean readsEnvelopes;
     final boolean keepsEnvelopes;
+
+/// See [Graph#awaits].
+final boolean awaitsSource;
+
     final @Nullable RecordOrder recordOrder;
     private final Step step;
     private final Suspects suspects;
@@ -80,7 +85,8 @@ final class Program {
         this.keepsEnvelopes = Envelope.isKept(layout.graph(), stage.root());
         this.loader = layout.graph().loader();
         Node root = layout.graph().nodes().get(stage.root());
-        keyCodec = root instanceof Node.Source source ? source.keyCodec() : ((Node.Exchange) root).keyCodec();
+        awaitsSource = layout.graph().awaits(root);
+keyCodec = root instanceof Node.Source source ? source.keyCodec() : ((Node.Exchange) root).keyCodec();
         valueCodec = root instanceof Node.Source source ? source.valueCodec() : ((Node.Exchange) root).valueCodec();
         tombstone = root instanceof Node.Source source ? source.tombstone() : null;
         combination = Combination.at(layout.graph(), stage.root());

@@ -399,7 +399,7 @@ public final class Ferry implements AutoCloseable {
                             mayBeLate || !clock.sorts() ? clock.timing() : Timing.OWN_OR_ARRIVAL)
                     .write(origin, signer, new LaneId(share.home().index(), home), key, value);
             originBytes.set(origin);
-            ChangePlace place = clock.isChange(record, tableStamps.get(partition)) && !record.isStampedByBroker()
+            ChangePlace place = clock.isChange(record, tableStamps.get(partition))
                     ? clock.changeOrder.place(
                             partition, spec.startMs(bridged.topic()), originOffset(bridged, record.offset()), timeMs)
                     : null;

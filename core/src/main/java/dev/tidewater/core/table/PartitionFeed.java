@@ -1,5 +1,6 @@
 package dev.tidewater.core.table;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -94,6 +95,13 @@ final class PartitionFeed implements AutoCloseable {
     /// Whether the partition has lost records that had been read. It then shows no more.
     boolean isRewound() {
         return isRewound;
+    }
+
+    /// Shows the fetched records from the one that [#peek] gives on.
+    void preview(int limit, Consumer<LogRecord> visitor) {
+        if (peek() != null) {
+            records.preview(limit, visitor);
+        }
     }
 
     void advance() {

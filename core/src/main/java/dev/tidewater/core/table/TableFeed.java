@@ -34,6 +34,7 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
     private final DeclaredTable<?, ?> table;
     private final boolean isAllFromTopic;
     private final List<PartitionFeed> partitions = new ArrayList<>();
+private final List<Overtakers> overtakers = new ArrayList<>();
 
     /// Where the partitions are to be opened.
     private List<TableProgress.Place> places = List.of();
@@ -186,11 +187,15 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
             TableProgress.Place place = index < places.size() ? places.get(index) : TableProgress.Place.START;
             partitions.add(new PartitionFeed(log, new Partition(topic(), index), place, this));
             partitions.getLast().probe(presentMs);
+overtakers.add(new Overtakers(table, partitions.getLast()));
         }
         partitions.forEach(partition -> partition.review(presentMs));
         int count = 0;
         while (count < TopicScan.SLICE_RECORDS && takeNext(dueMs)) {
             count++;
+        }
+        if (count < TopicScan.SLICE_RECORDS && lack == null && nextInTurnMs() > dueMs) {
+            partitions.forEach(each -> overtakers.get(each.partition.index()).take(dueMs, record -> put(record, each)));
         }
         if (partitions.stream().anyMatch(PartitionFeed::isRewound)) {
             lack = new Lack("its topic has lost records that had been read", true);
@@ -218,12 +223,18 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
         if (record == null) {
             return false;
         }
-        TableRecords.Refusal refusal = TableRecords.put(draft, record, next.partition, partitions.size());
-        if (refusal != null) {
-            onRefusal(refusal);
+        if (!overtakers.get(next.partition.index()).havePassed(record)) {
+            put(record, next);
         }
         next.advance();
         return true;
+    }
+
+    private void put(LogRecord record, PartitionFeed from) {
+        TableRecords.Refusal refusal = TableRecords.put(draft, record, from.partition, partitions.size());
+        if (refusal != null) {
+            onRefusal(refusal);
+        }
     }
 
     private void onRefusal(TableRecords.Refusal refusal) {
@@ -239,6 +250,10 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
     }
 
     private long nextDueMs() {
+        return overtakers.stream().mapToLong(Overtakers::nextMs).reduce(nextInTurnMs(), Math::min);
+    }
+
+    private long nextInTurnMs() {
         return table.effectiveMs(Math.min(slowest().nextStampMs(), uncountedStampMs()));
     }
 
@@ -330,7 +345,7 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
     }
 
     TableProgress progress() {
-        return new TableProgress(partitions.stream().map(PartitionFeed::place).toList(), remark, topicId);
+        return new TableProgress(overtakers.stream().map(Overtakers::place).toList(), remark, topicId);
     }
 
     /// Hands over its draft, and begins the next.
@@ -346,6 +361,7 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
     public void close() {
         partitions.forEach(PartitionFeed::close);
         partitions.clear();
+overtakers.clear();
         scan().ifPresent(TopicScan::close);
         load = null;
         sweep = null;

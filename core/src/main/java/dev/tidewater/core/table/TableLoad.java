@@ -1,7 +1,7 @@
 package dev.tidewater.core.table;
 
 import dev.tidewater.api.table.DeclaredTable;
-import dev.tidewater.api.table.JsonKeys;
+
 import dev.tidewater.api.table.Row;
 import dev.tidewater.api.table.Rows;
 import dev.tidewater.api.table.TableDraft;
@@ -32,7 +32,7 @@ public final class TableLoad implements AutoCloseable {
     private final String topic;
     private final int partitions;
     private final TableDraft draft;
-    private final boolean hasJsonKeys;
+    private final DeclaredTable<?, ?> table;
     private Consumer<TableRecords.Refusal> onRefusal = _ -> {};
     private TopicScan scan;
     private long fromHash;
@@ -43,8 +43,8 @@ public final class TableLoad implements AutoCloseable {
     public TableLoad(Log log, DeclaredTable<?, ?> table, List<Long> ends, long presentMs) {
         this.log = log;
         this.topic = table.topic();
-        this.hasJsonKeys = table.hasJsonKeys();
-        this.draft = new TableDraft(Rows.NONE, TableRecords.MOST_DRAFT_BYTES, hasJsonKeys);
+        this.table = table;
+        this.draft = new TableDraft(Rows.NONE, TableRecords.MOST_DRAFT_BYTES, table.hasJsonKeys());
         this.partitions = ends.size();
         this.scan = new TopicScan(log, topic, ends, presentMs);
     }
@@ -88,7 +88,7 @@ public final class TableLoad implements AutoCloseable {
     }
 
     private long hashOf(byte[] key) {
-        byte[] plain = hasJsonKeys ? JsonKeys.plain(key) : key;
+        byte[] plain = table.plainKey(key);
         return Integer.toUnsignedLong(KeyHash.of(plain, 0, plain.length));
     }
 

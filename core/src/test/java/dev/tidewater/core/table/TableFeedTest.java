@@ -1,5 +1,6 @@
 package dev.tidewater.core.table;
 
+import dev.tidewater.testing.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -178,6 +179,36 @@ class TableFeedTest {
         write(0, "changed", "new");
         stopFor(20_000);
         topic.compactAway(0, 1, 2, 3);
+    }
+
+    @Test
+    void afterAnOutageAChangeFromAFastClockDelaysAndReplacesNoLaterOne() {
+        run(10_000);
+        topic.write(0, nowMs + 8_000, "a", "ahead", Map.of());
+        topic.write(0, nowMs + 8_000, "b", "replaced", Map.of());
+        topic.write(0, nowMs + 9_000, "c", "ahead", Map.of());
+        write(0, "b", "prompt");
+        stopFor(60_000);
+        run(2_000);
+
+        assertThat(rowsAt(1_014_999)).isEmpty();
+        assertThat(rowsAt(1_015_000)).isEqualTo(Map.of("b", "prompt"));
+        assertThat(rowsAt(1_023_000)).isEqualTo(Map.of("a", "ahead", "b", "prompt"));
+        assertThat(rowsAt(nowMs)).isEqualTo(Map.of("a", "ahead", "b", "prompt", "c", "ahead"));
+    }
+
+    @Test
+    @KnownBug(id = "squall-3", failsWith = "the rows at the prompt change's time")
+    void norOneThatLiesFarBehindIt() {
+        run(10_000);
+        for (int i = 0; i < 10_000; i++) {
+            topic.write(0, nowMs + 8_000, "a", "ahead", Map.of());
+        }
+        write(0, "b", "prompt");
+        stopFor(60_000);
+        run(5_000);
+
+        assertThat(rowsAt(1_015_000)).as("the rows at the prompt change's time").isEqualTo(Map.of("b", "prompt"));
     }
 
     @Test

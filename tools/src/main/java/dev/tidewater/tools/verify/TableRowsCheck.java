@@ -1,9 +1,10 @@
 package dev.tidewater.tools.verify;
 
+import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.table.DeclaredTable;
-import dev.tidewater.api.table.JsonKeys;
+
 import dev.tidewater.api.table.Row;
 import dev.tidewater.api.table.Rows;
 import dev.tidewater.core.log.Partition;
@@ -52,6 +53,10 @@ final class TableRowsCheck implements AutoCloseable {
     private Map<ByteBuffer, ByteBuffer> rows = Map.of();
     private @Nullable TableProgress last;
     private String rowsId = "";
+
+/// The keys of the changes that may have counted ahead of their turn. They are judged in their turn.
+private final Set<ByteBuffer> ahead = new HashSet<>();
+
     private boolean isWhole = true;
 
     /// Whether the timestamps of the changes in hand decide between partitions.
@@ -134,7 +139,25 @@ final class TableRowsCheck implements AutoCloseable {
             read(parts.get(index), progress.places().get(index).offset(), fromMs, state.untilMs(), changes);
         }
         last = progress;
+        ahead.clear();
+        for (int index = 0; index < progress.places().size(); index++) {
+            lookAhead(parts.get(index), progress.places().get(index).aheadTo());
+        }
+        
         compare(recorded, changes, fromMs);
+        
+    }
+
+    private void lookAhead(Part part, long to) {
+        Patience patience = new Patience(scope.patience());
+        while (part.records.position() < to) {
+            part.unseen.addAll(part.records.poll(Patience.POLL));
+            patience.demand(part.records.position(), part.partition);
+        }
+        part.unseen.stream()
+                .takeWhile(record -> record.offset() < to)
+                .filter(record -> record.key() != null)
+                .forEach(record -> ahead.add(keyOf(record.key())));
     }
 
     /// Whether the newest progress shows only plain reading of records that the topic still reaches. A remark stays.
@@ -179,7 +202,7 @@ final class TableRowsCheck implements AutoCloseable {
     }
 
     private ByteBuffer keyOf(byte[] key) {
-        return ByteBuffer.wrap(table.hasJsonKeys() ? JsonKeys.plain(key) : key);
+        return ByteBuffer.wrap(table.plainKey(key));
     }
 
     private void judgeTime(long stampMs, long fromMs) {
@@ -193,7 +216,7 @@ final class TableRowsCheck implements AutoCloseable {
             found.put(keyOf(row.key()), ByteBuffer.wrap(requireNonNull(row.value())));
         }
         long wrong = Stream.of(rows.keySet(), found.keySet(), changes.keySet())
-                .flatMap(Set::stream)
+                .flatMap(Set::stream).filter(key -> !ahead.contains(key))
                 .filter(key -> changes.containsKey(key)
                         ? !mayWin(requireNonNull(changes.get(key)).values(), found.get(key))
                         : !Objects.equals(rows.get(key), found.get(key)))

@@ -387,7 +387,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
             return; // It may have been put off for a sender that had leapt. The leader announces it again.
         }
         boolean mayDeclare = version.rulesIn(context.layout().spec()) >= Rules.FIFTH;
-        upgrades.add(mayDeclare && at.waits() ? version.notBefore(at.stampMs() + 1) : version);
+        upgrades.add(runner.timed(mayDeclare && at.waits() ? version.notBefore(at.stampMs() + 1) : version, timeMs()));
     }
 
     @Override
@@ -619,7 +619,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
 
     @Override
     public boolean keepsEvents() {
-        return order.keepsEvents() || frontierMs() < waitingThroughMs;
+        return order.keepsEvents() || frontierMs() < waitingThroughMs || runner.awaitsSourceAt(frontierMs() - 1);
     }
 
     public boolean distrustsStamps() {

@@ -71,7 +71,7 @@ final class Reforwarding implements AutoCloseable {
 
     private boolean forward(Bin bin, LogRecord record) {
         for (JobVersion lost; (lost = announcements.pollBefore(record.offset())) != null; ) {
-            upgrades.add(lost.notBefore(largestMs + 1));
+            upgrades.add(runner.timed(lost.notBefore(largestMs + 1), largestMs));
         }
         Control control = Control.isIn(record) ? Control.read(record.value(), context.signer(), lane) : null;
         largestMs = Math.max(
@@ -80,7 +80,7 @@ final class Reforwarding implements AutoCloseable {
             return hasCode() && runner.forwardAgain(bin, record, largestMs, start);
         }
         if (control instanceof Control.Upgrade(JobVersion version)) {
-            upgrades.add(version.notBefore(largestMs + 1));
+            upgrades.add(runner.timed(version.notBefore(largestMs + 1), largestMs));
         }
         stamps.onApplied(control, record);
         return true;

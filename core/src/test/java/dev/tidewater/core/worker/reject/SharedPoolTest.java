@@ -1,5 +1,8 @@
 package dev.tidewater.core.worker.reject;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.Semaphore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -81,9 +84,10 @@ class SharedPoolTest {
         assertThat(output).containsExactly("good");
     }
 
-    @Test
-    void anInputIsNotRejectedForALoopThatAnEarlierCallHasReturnedFrom() throws Exception {
-        run(false, "forgets good");
+    @ParameterizedTest
+    @ValueSource(strings = {"forgets", "idles", "locks"})
+    void anInputIsNotRejectedForWhatAnEarlierCallHasLeftBehind(String earlier) throws Exception {
+        run(false, earlier + " good");
 
         assertThat(parked).containsExactly("good");
         assertThat(excused).containsExactly("good");
@@ -184,7 +188,8 @@ class SharedPoolTest {
 
         private final ExecutorService pool = Executors.newSingleThreadExecutor();
         private final ThreadLocal<StringBuilder> buffers = ThreadLocal.withInitial(StringBuilder::new);
-        private final boolean polls;
+        private final Semaphore permit = new Semaphore(1);
+private final boolean polls;
 
         Pooled(boolean polls) {
             this.polls = polls;
@@ -214,10 +219,28 @@ class SharedPoolTest {
                     }));
                     begun.join();
                 }
+                case "idles" -> {
+                    CompletableFuture<Boolean> begun = new CompletableFuture<>();
+                    Thread.ofPlatform().daemon().start(InJar.task(() -> {
+                        synchronized (this) {
+                            begun.complete(true);
+                            end.join();
+                        }
+                    }));
+                    begun.join();
+                }
+                case "locks" -> {
+                    permit.acquireUninterruptibly();
+                    var _ = end.thenRun(permit::release);
+                }
                 case "fills" -> throw new OutOfMemoryError("Java heap space");
                 case "spins" -> spinUntil(end);
                 default -> {
                     pause(400);
+                    synchronized (this) {
+                        permit.acquireUninterruptibly();
+                        permit.release();
+                    }
                     await(CompletableFuture.runAsync(() -> {}, pool));
                 }
             }
