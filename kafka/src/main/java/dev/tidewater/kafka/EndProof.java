@@ -36,7 +36,7 @@ final class EndProof {
     private final Route route;
     private final Routes routes;
     private final LoopTime time;
-private final boolean awaitsAllAlive;
+    private final boolean awaitsAllAlive;
     private final Function<Broker, CompletableFuture<Long>> ask;
     /// All are for `leaderEpoch`.
     private final Map<Broker, CompletableFuture<Long>> answers = new HashMap<>();
@@ -46,9 +46,14 @@ private final boolean awaitsAllAlive;
     private long vetoDueNs = Long.MAX_VALUE;
 
     /// @param awaitsAllAlive whether a record counts that only one broker has, so that no live one can be done without
-/// @param ask puts the question to one replica, naming the route's epoch
-    EndProof(Route route, Routes routes, LoopTime time, boolean awaitsAllAlive, Function<Broker, CompletableFuture<Long>> ask) {
-this.awaitsAllAlive = awaitsAllAlive;
+    /// @param ask puts the question to one replica, naming the route's epoch
+    EndProof(
+            Route route,
+            Routes routes,
+            LoopTime time,
+            boolean awaitsAllAlive,
+            Function<Broker, CompletableFuture<Long>> ask) {
+        this.awaitsAllAlive = awaitsAllAlive;
         this.routes = routes;
         this.time = time;
         this.route = route;

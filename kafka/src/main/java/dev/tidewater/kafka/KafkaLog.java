@@ -1,6 +1,5 @@
 package dev.tidewater.kafka;
 
-import java.util.stream.Stream;
 import static dev.tidewater.kafka.LoopTime.MS;
 
 import dev.tidewater.core.log.Appender;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
@@ -58,7 +58,7 @@ public final class KafkaLog implements Log, AutoCloseable {
             routes = new Routes(config, network);
             identity = new ProducerIdentity(config, network, routes);
             offsets = new OffsetQueries(routes, time);
-census = new PartitionCensus(routes, time);
+            census = new PartitionCensus(routes, time);
             fetcher = new Fetcher(config, network, routes, offsets);
             landmarks = new KafkaLandmarks(routes, fetcher);
             sent = new SentWatch(landmarks, fetcher::onLoss, time);
@@ -221,8 +221,8 @@ census = new PartitionCensus(routes, time);
 
     @Override
     public void recountPartitions() {
-routes.refreshSoon();
-census.recount();
+        routes.refreshSoon();
+        census.recount();
     }
 
     @Override
@@ -285,7 +285,10 @@ census.recount();
 
     @Override
     public List<String> silentFollowers() {
-        return Stream.concat(offsets.silentFollowers().stream(), census.silent()).distinct().sorted().toList();
+        return Stream.concat(offsets.silentFollowers().stream(), census.silent())
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     @Override

@@ -92,7 +92,9 @@ final class OffsetQueries {
         proofs.add(new EndProof(
                 route,
                 routes,
-                time, bound == Bound.LEADERS_END, replica -> ask(route, replica.equals(route.leader) ? bound : Bound.LEADERS_END, replica)));
+                time,
+                bound == Bound.LEADERS_END,
+                replica -> ask(route, replica.equals(route.leader) ? bound : Bound.LEADERS_END, replica)));
         time.wakeAt(time.nowNs());
         return proofs.getLast().result;
     }

@@ -1,16 +1,17 @@
 package dev.tidewater.kafka;
 
-import java.util.HashSet;
-import java.util.Set;
 import static dev.tidewater.kafka.LoopTime.MS;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.message.MetadataResponseData;
-import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
-import org.apache.kafka.common.message.MetadataRequestData;
-import java.util.stream.Stream;
+
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.HashMap;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.Errors;
 
 /// Proves up to when a topic has had no more partitions than [Routes] knows of.
 ///
@@ -51,13 +52,17 @@ final class PartitionCensus {
             return;
         }
         askedNs = sentNs;
-        List<MetadataRequestTopic> names = topics.keySet().stream().map(name -> new MetadataRequestTopic().setName(name)).toList();
+        List<MetadataRequestTopic> names = topics.keySet().stream()
+                .map(name -> new MetadataRequestTopic().setName(name))
+                .toList();
         for (Broker broker : routes.liveBrokers()) {
             if (asking.add(broker)) {
                 silentSinceNs.putIfAbsent(broker, sentNs);
                 broker.offsets.submit(new Call<>(
                         Api.METADATA,
-                        new MetadataRequestData().setAllowAutoTopicCreation(false).setTopics(names),
+                        new MetadataRequestData()
+                                .setAllowAutoTopicCreation(false)
+                                .setTopics(names),
                         answer -> onAnswer(broker, sentNs, answer),
                         () -> asking.remove(broker)));
             }
@@ -88,7 +93,8 @@ final class PartitionCensus {
     /// The addresses of the live brokers that it has been asking in vain for some seconds.
     Stream<String> silent() {
         return routes.liveBrokers().stream()
-                .filter(broker -> time.nowNs() - askedNs < NAMED_NS && askedNs - silentSinceNs.getOrDefault(broker, askedNs) > NAMED_NS)
+                .filter(broker -> time.nowNs() - askedNs < NAMED_NS
+                        && askedNs - silentSinceNs.getOrDefault(broker, askedNs) > NAMED_NS)
                 .map(Broker::toString);
     }
 }

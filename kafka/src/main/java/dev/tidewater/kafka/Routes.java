@@ -48,7 +48,6 @@ final class Routes {
         @Nullable
         MetadataResponseTopic described;
 
-
         long missingSinceNs;
     }
 

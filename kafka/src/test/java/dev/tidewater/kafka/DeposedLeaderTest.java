@@ -70,7 +70,7 @@ class DeposedLeaderTest {
         assertThat(join(log.endOffset(PARTITION))).isEqualTo(10);
         assertThat(end).isNotDone();
         brokers.forEach(broker -> broker.belief = new Belief(0, 4, List.of(0, 1), 10, 11));
-brokers.forEach(broker -> broker.fenced = Set.of(2));
+        brokers.forEach(broker -> broker.fenced = Set.of(2));
         assertThat(join(end)).isEqualTo(11);
     }
 
@@ -93,7 +93,7 @@ brokers.forEach(broker -> broker.fenced = Set.of(2));
         assertThat(end).isNotDone();
         assertThat(log.silentFollowers()).containsExactly(brokers.get(2).address());
         brokers.forEach(broker -> broker.belief = new Belief(0, 4, List.of(0, 1), 10, 11));
-brokers.forEach(broker -> broker.fenced = Set.of(2));
+        brokers.forEach(broker -> broker.fenced = Set.of(2));
         assertThat(join(end)).isEqualTo(11);
         assertThat(log.stalledMs()).isZero();
         assertThat(log.silentFollowers()).isEmpty();
@@ -158,7 +158,8 @@ brokers.forEach(broker -> broker.fenced = Set.of(2));
         assertThat(join(log.provenEnd(PARTITION))).isEqualTo(10);
 
         CompletableFuture<Long> end = log.leadersEnd(PARTITION);
-        assertThat(List.of(join(log.provenEnd(PARTITION)), join(log.provenEnd(PARTITION)))).containsOnly(10L);
+        assertThat(List.of(join(log.provenEnd(PARTITION)), join(log.provenEnd(PARTITION))))
+                .containsOnly(10L);
         brokers.set(2, new ScriptedBroker(brokers, new Belief(2, 5, List.of(2), 20, 21)));
 
         assertThat(join(end)).isEqualTo(21);

@@ -1,6 +1,5 @@
 package dev.tidewater.kafka;
 
-import java.util.Set;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.Uuid;
@@ -60,9 +60,9 @@ final class ScriptedBroker implements AutoCloseable {
     volatile int remoteReadMs;
 
     /// The brokers whose sessions have ended, which Kafka no longer lists.
-volatile Set<Integer> fenced = Set.of();
+    volatile Set<Integer> fenced = Set.of();
 
-volatile Belief belief;
+    volatile Belief belief;
     /// What its metadata says, if that is not its belief.
     volatile @Nullable Belief described;
 
@@ -143,7 +143,7 @@ volatile Belief belief;
                         .setHost(HOST)
                         .setPort(broker.server.getLocalPort())));
         answer.brokers().removeIf(broker -> fenced.contains(broker.nodeId()));
-var partition = new MetadataResponsePartition()
+        var partition = new MetadataResponsePartition()
                 .setLeaderId(now.leader())
                 .setLeaderEpoch(now.epoch())
                 .setReplicaNodes(cluster.stream().map(cluster::indexOf).toList())

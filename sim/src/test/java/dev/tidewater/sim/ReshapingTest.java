@@ -1,11 +1,10 @@
 package dev.tidewater.sim;
 
-import java.util.Set;
-import dev.tidewater.api.graph.GraphChange;
-import dev.tidewater.api.graph.Graph;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.api.graph.GraphChange;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.message.CoordinatorMessage.Directions;
@@ -19,6 +18,7 @@ import dev.tidewater.sim.workload.Shapes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -118,7 +118,9 @@ class ReshapingTest {
     void anAddedSourcesEarlyRecordIsNotRejected() {
         IntStream.range(1, 3).forEach(this::reshape);
         scene.cluster.extend(Shapes.wiredFor(scene.world.layout(), 3));
-IntStream.range(0, 20).forEach(_ -> partitionOf("added.in").produce(new Stored.Payload(new byte[] {'k'}, new byte[] {'b'}, Map.of())));
+        IntStream.range(0, 20)
+                .forEach(_ -> partitionOf("added.in")
+                        .produce(new Stored.Payload(new byte[] {'k'}, new byte[] {'b'}, Map.of())));
         scene.pass(5);
         scene.cluster.workers().forEach(Node::kill);
         scene.cluster.workers().forEach(Node::start);
@@ -134,7 +136,8 @@ IntStream.range(0, 20).forEach(_ -> partitionOf("added.in").produce(new Stored.P
     @Test
     void aSourceThatHasBeenRemovedKeepsNoRecordWaiting() {
         Graph first = scene.world.layout().graph();
-        Graph added = Shapes.changeTo(scene.world.layout(), Shapes.idAfter(JobVersion.FIRST_ID, 3)).next();
+        Graph added = Shapes.changeTo(scene.world.layout(), Shapes.idAfter(JobVersion.FIRST_ID, 3))
+                .next();
         Graph removed = new GraphChange(added, first, Set.of()).next();
 
         assertThat(first.nodes()).anyMatch(first::awaits);

@@ -108,8 +108,8 @@ public final class SourceLane {
         }
         clock.accept(input.timestampMs(), signal, isKeyed, isMisplaced && datesStrays);
         long timeMs = clock.timeMs();
-        
-while (!waiting.isEmpty() && waiting.element().timeMs() <= timeMs) {
+
+        while (!waiting.isEmpty() && waiting.element().timeMs() <= timeMs) {
             Waiting due = waiting.remove();
             if (awaitsSource(due.timeMs())) {
                 long throughMs = awaitsSource(timeMs) ? timeMs : due.timeMs();
@@ -154,7 +154,11 @@ while (!waiting.isEmpty() && waiting.element().timeMs() <= timeMs) {
             waiting.add(new Waiting(ownMs, Causes.ofEvent(place.lane(), place.offset()), input));
         } else if (signal instanceof Signal.Dated && isUnawaited(input, ownMs)) {
             run.reject(timeMs, key, input.value(), MISPLACED);
-        } else if (key != null && isKeyed && input.origin() == null && awaitsSource(timeMs) && !StageRun.isTooLarge(key, input.value())) {
+        } else if (key != null
+                && isKeyed
+                && input.origin() == null
+                && awaitsSource(timeMs)
+                && !StageRun.isTooLarge(key, input.value())) {
             waiting.add(new Waiting(Graph.endOfWaitMs(timeMs + 1), Causes.ofEvent(read, input.offset()), input));
         } else {
             lateMs = signal instanceof Signal.Dated ? Math.max(0, timeMs - ownMs) : 0;
@@ -312,7 +316,7 @@ while (!waiting.isEmpty() && waiting.element().timeMs() <= timeMs) {
         if (number > version) {
             version = number;
             long earliestMs = Math.max(atMs, (graph.rules() >= Rules.FIFTH ? stampMs() : timeMs()) + 1);
-long fromMs = awaitsSource(timeMs()) ? Graph.endOfWaitMs(earliestMs) : earliestMs;
+            long fromMs = awaitsSource(timeMs()) ? Graph.endOfWaitMs(earliestMs) : earliestMs;
             run.upgrade(_ -> true, fromMs, graph);
             declare(fromMs);
             newRulesMs = graph.rules() >= Rules.FOURTH ? Math.min(newRulesMs, fromMs) : newRulesMs;

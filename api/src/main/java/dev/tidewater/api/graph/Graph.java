@@ -74,7 +74,9 @@ public record Graph(
     /// Whether a root stands for a source that an upgrade is adding, and no version so far has had. Its events wait
     /// from one whole second to the next, and its first version begins at one. No lane thus has to look ahead.
     public boolean awaits(Node root) {
-        return Vacancy.isAt(root) && wiredStageOf(root).keepsEarly() && wiredStageOf(root).since() > numbering.sourcesThrough();
+        return Vacancy.isAt(root)
+                && wiredStageOf(root).keepsEarly()
+                && wiredStageOf(root).since() > numbering.sourcesThrough();
     }
 
     /// The first time from this one on at which such a wait can end.

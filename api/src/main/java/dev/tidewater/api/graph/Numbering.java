@@ -1,8 +1,8 @@
 package dev.tidewater.api.graph;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +21,11 @@ import java.util.stream.Stream;
 /// @param retired the numbers of dropped operators, whose timers may still be set
 /// @param drops how often each `OPERATOR/STATE` has been dropped
 /// @param sourcesThrough the latest revision of the [Wiring] that added a source which an earlier version has had
-public record Numbering(Map<String, Integer> operators, List<Integer> retired, Map<String, Integer> drops, @JsonInclude(JsonInclude.Include.NON_DEFAULT) int sourcesThrough) {
+public record Numbering(
+        Map<String, Integer> operators,
+        List<Integer> retired,
+        Map<String, Integer> drops,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int sourcesThrough) {
     /// That of a job's first version, and of every version from before format 5.
     public static Numbering byPlace(List<Node> nodes) {
         Map<String, Integer> places = new TreeMap<>();

@@ -24,7 +24,13 @@ public record Wiring(List<Stage> stages) {
     /// @param feeders the stages that send to its exchange, which all come before it
     /// @param since the revision that added it
     /// @param keepsEarly whether it is an added source whose records wait for its first version; see [Graph#awaits]
-    public record Stage(Kind kind, String name, List<Integer> feeders, List<Sink> sinks, int since, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepsEarly) {
+    public record Stage(
+            Kind kind,
+            String name,
+            List<Integer> feeders,
+            List<Sink> sinks,
+            int since,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepsEarly) {
         public Stage(Kind kind, String name, List<Integer> feeders, List<Sink> sinks, int since) {
             this(kind, name, feeders, sinks, since, false);
         }
@@ -118,7 +124,7 @@ public record Wiring(List<Stage> stages) {
                         .map(feeder -> indexIn(all, wanted.get(feeder)::isSameAs))
                         .toList();
                 boolean keepsEarly = stage.kind == Kind.SOURCE && version.rules() >= Rules.SIXTH;
-all.add(new Stage(stage.kind, stage.name, feeders, List.of(), next, keepsEarly));
+                all.add(new Stage(stage.kind, stage.name, feeders, List.of(), next, keepsEarly));
             }
             int index = indexIn(all, stage::isSameAs);
             Stage known = all.get(index);
@@ -132,7 +138,8 @@ all.add(new Stage(stage.kind, stage.name, feeders, List.of(), next, keepsEarly))
                             known.name,
                             known.feeders,
                             Stream.concat(known.sinks.stream(), added).toList(),
-                            known.since, known.keepsEarly));
+                            known.since,
+                            known.keepsEarly));
         }
         return new Wiring(List.copyOf(all));
     }

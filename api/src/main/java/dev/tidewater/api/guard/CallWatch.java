@@ -1,9 +1,9 @@
 package dev.tidewater.api.guard;
 
-import java.util.Optional;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /// Follows one [Guard]'s present call. One that runs too long is reported as a [Hang], or stopped if nobody will
@@ -57,10 +57,10 @@ final class CallWatch {
     }
 
     Guard guard() {
-return guard;
-}
+        return guard;
+    }
 
-Thread thread() {
+    Thread thread() {
         return guard.caller.thread();
     }
 
@@ -147,7 +147,9 @@ Thread thread() {
             return; // A second try would be parked, so a call that may be holding it up gets to hang first.
         }
         String why = "it had not ended after " + spentNs / 1_000_000 + " ms of its time"
-                + Optional.ofNullable(guard.earlierTasks).flatMap(earlier -> earlier.obstacle(thread)).map(task -> Hang.BEHIND_TASK + task)
+                + Optional.ofNullable(guard.earlierTasks)
+                        .flatMap(earlier -> earlier.obstacle(thread))
+                        .map(task -> Hang.BEHIND_TASK + task)
                         .orElse("");
         isReplaced = guard.giveUp(new Hang(why, Failure.textOf(stack)));
         if (isReplaced) {

@@ -1,20 +1,17 @@
 package dev.tidewater.api.guard;
 
-import java.util.concurrent.locks.StampedLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.concurrent.Semaphore;
-import java.util.Objects;
-import java.util.List;
-
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-
-
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.locks.StampedLock;
 import java.util.stream.Stream;
 
 /// What other calls may have left in the way of a stuck input's try. If it hangs beside any of that, it may be a good
@@ -24,7 +21,8 @@ final class EarlierTasks {
     private static final Duration SETTLING = Duration.ofMillis(200);
 
     /// A thread can leave the job's code, or end, and still hold one of these.
-    private static final Set<Class<?>> LOCKS = Set.of(ReentrantLock.class, ReentrantReadWriteLock.class, StampedLock.class, Semaphore.class);
+    private static final Set<Class<?>> LOCKS =
+            Set.of(ReentrantLock.class, ReentrantReadWriteLock.class, StampedLock.class, Semaphore.class);
 
     private final Guard guard;
     private final long otherCalls;

@@ -64,7 +64,7 @@ public final class BinRunner {
     private FormerRecords formerRecordsLeft;
 
     private final boolean hasSourceTime;
-private final boolean wasAdded;
+    private final boolean wasAdded;
 
     private final Committer committer;
     private final DueRunner dueRunner;
@@ -106,7 +106,7 @@ private final boolean wasAdded;
         this.arrivalCause = out ->
                 Entries.writeArrivalCause(out, splice.laneAt(committer.offset), Splice.inPartition(committer.offset));
         this.wasAdded = layout.graph().wiring().stages().get(stage.index()).keepsEarly();
-this.hasSourceTime = layout.hasSourceTime(stage);
+        this.hasSourceTime = layout.hasSourceTime(stage);
         setFormat(layout.spec().format());
     }
 
@@ -459,7 +459,13 @@ this.hasSourceTime = layout.hasSourceTime(stage);
             step.prefetcher.endKey();
             keptCause.truncate(0);
             eventCause.accept(keptCause);
-            keep(bin, Graph.endOfWaitMs(timeMs + 1), entry.set(keptCause), record.key(), record.value(), record.envelope());
+            keep(
+                    bin,
+                    Graph.endOfWaitMs(timeMs + 1),
+                    entry.set(keptCause),
+                    record.key(),
+                    record.value(),
+                    record.envelope());
             return true;
         }
         String rejection = refusal != null ? refusal : run(record, origin, timeMs);

@@ -1,7 +1,7 @@
 package dev.tidewater.core.bin;
 
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.wire.Block;

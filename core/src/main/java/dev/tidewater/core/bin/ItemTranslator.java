@@ -1,10 +1,10 @@
 package dev.tidewater.core.bin;
 
-import dev.tidewater.api.graph.Graph;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.State;
 import dev.tidewater.api.graph.FixedWindows;
+import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.Slice;
@@ -39,13 +39,13 @@ public final class ItemTranslator implements Exporter.Translator {
 
     private static final Agenda.Taker READ_AGAIN = (_, _) -> {};
 
-private record Owner(String operator, String state, boolean isWindow) {}
+    private record Owner(String operator, String state, boolean isWindow) {}
 
     private final Stage stage;
     private final boolean isBridged;
     private final boolean keepsForwards;
     private final boolean savesEarly;
-private final boolean resizes;
+    private final boolean resizes;
     private final Reuse reuse;
     private final long cutMs;
     private final Agenda.Taker leftOut;
@@ -75,8 +75,9 @@ private final boolean resizes;
         this.stage = layout.stage(stage);
         this.reuse = reused.getOrDefault(SavedStage.inputOf(layout, this.stage), Reuse.NONE);
         this.keepsForwards = resizes && layout.goesByStamps(this.stage);
-        this.savesEarly = leftOut.equals(READ_AGAIN) && layout.graph().awaits(layout.graph().nodes().get(this.stage.root()));
-this.isBridged = layout.hasSourceTime(this.stage);
+        this.savesEarly = leftOut.equals(READ_AGAIN)
+                && layout.graph().awaits(layout.graph().nodes().get(this.stage.root()));
+        this.isBridged = layout.hasSourceTime(this.stage);
         for (Node node : layout.graph().nodes()) {
             if (node instanceof Node.Keyed keyed && layout.stageOf(node.id()) == stage) {
                 boolean isWindow = keyed.function() instanceof FixedWindows;
@@ -156,7 +157,8 @@ this.isBridged = layout.hasSourceTime(this.stage);
                     entries.envelope()));
         } else if (savesEarly && hasWaitedForVersion(timeMs)) {
             Origin event = Entries.eventOf(entries.cause);
-            out.accept(new Item.Waiting(entries.key, cutMs, event.lane().index(), event.offset(), entries.value, entries.envelope()));
+            out.accept(new Item.Waiting(
+                    entries.key, cutMs, event.lane().index(), event.offset(), entries.value, entries.envelope()));
         } else {
             leftOut.take(timeMs, entry);
         }

@@ -1,6 +1,5 @@
 package dev.tidewater.core.bin;
 
-import dev.tidewater.api.graph.Graph;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.ByteWriter;
@@ -43,8 +42,8 @@ final class Program {
     final boolean readsEnvelopes;
     final boolean keepsEnvelopes;
 
-/// See [Graph#awaits].
-final boolean awaitsSource;
+    /// See [Graph#awaits].
+    final boolean awaitsSource;
 
     final @Nullable RecordOrder recordOrder;
     private final Step step;
@@ -86,7 +85,7 @@ final boolean awaitsSource;
         this.loader = layout.graph().loader();
         Node root = layout.graph().nodes().get(stage.root());
         awaitsSource = layout.graph().awaits(root);
-keyCodec = root instanceof Node.Source source ? source.keyCodec() : ((Node.Exchange) root).keyCodec();
+        keyCodec = root instanceof Node.Source source ? source.keyCodec() : ((Node.Exchange) root).keyCodec();
         valueCodec = root instanceof Node.Source source ? source.valueCodec() : ((Node.Exchange) root).valueCodec();
         tombstone = root instanceof Node.Source source ? source.tombstone() : null;
         combination = Combination.at(layout.graph(), stage.root());

@@ -1,12 +1,11 @@
 package dev.tidewater.core.table;
 
-import java.util.function.Consumer;
-import java.util.Map;
-import java.util.HashMap;
-import java.nio.ByteBuffer;
-import dev.tidewater.core.log.LogRecord;
-
 import dev.tidewater.api.table.DeclaredTable;
+import dev.tidewater.core.log.LogRecord;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
 
 /// Lets a partition's changes take effect at their own times, although a record before them is dated later. That one
 /// then replaces none of them.
@@ -34,7 +33,9 @@ final class Overtakers {
             long effectiveMs = table.effectiveMs(record.timestampMs());
             if (effectiveMs > dueMs) {
                 nextMs = Math.min(nextMs, effectiveMs);
-            } else if (effectiveMs == dueMs && record.key().length() > 0 && taken.getOrDefault(keyOf(record), -1L) < record.offset()) {
+            } else if (effectiveMs == dueMs
+                    && record.key().length() > 0
+                    && taken.getOrDefault(keyOf(record), -1L) < record.offset()) {
                 taken.put(keyOf(record), record.offset());
                 takenTo = Math.max(takenTo, record.offset() + 1);
                 receiver.accept(record);
@@ -44,8 +45,10 @@ final class Overtakers {
 
     /// For the record whose turn has come. Returns whether it has been taken already, or replaced.
     boolean havePassed(LogRecord record) {
-        return !taken.isEmpty() && record.key().length() > 0
-                && (taken.remove(keyOf(record), record.offset()) || taken.getOrDefault(keyOf(record), -1L) > record.offset());
+        return !taken.isEmpty()
+                && record.key().length() > 0
+                && (taken.remove(keyOf(record), record.offset())
+                        || taken.getOrDefault(keyOf(record), -1L) > record.offset());
     }
 
     /// When the next of the changes that [#take] has seen is due.

@@ -34,7 +34,7 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
     private final DeclaredTable<?, ?> table;
     private final boolean isAllFromTopic;
     private final List<PartitionFeed> partitions = new ArrayList<>();
-private final List<Overtakers> overtakers = new ArrayList<>();
+    private final List<Overtakers> overtakers = new ArrayList<>();
 
     /// Where the partitions are to be opened.
     private List<TableProgress.Place> places = List.of();
@@ -187,7 +187,7 @@ private final List<Overtakers> overtakers = new ArrayList<>();
             TableProgress.Place place = index < places.size() ? places.get(index) : TableProgress.Place.START;
             partitions.add(new PartitionFeed(log, new Partition(topic(), index), place, this));
             partitions.getLast().probe(presentMs);
-overtakers.add(new Overtakers(table, partitions.getLast()));
+            overtakers.add(new Overtakers(table, partitions.getLast()));
         }
         partitions.forEach(partition -> partition.review(presentMs));
         int count = 0;
@@ -361,7 +361,7 @@ overtakers.add(new Overtakers(table, partitions.getLast()));
     public void close() {
         partitions.forEach(PartitionFeed::close);
         partitions.clear();
-overtakers.clear();
+        overtakers.clear();
         scan().ifPresent(TopicScan::close);
         load = null;
         sweep = null;

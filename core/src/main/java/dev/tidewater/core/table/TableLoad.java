@@ -1,7 +1,6 @@
 package dev.tidewater.core.table;
 
 import dev.tidewater.api.table.DeclaredTable;
-
 import dev.tidewater.api.table.Row;
 import dev.tidewater.api.table.Rows;
 import dev.tidewater.api.table.TableDraft;

@@ -21,13 +21,16 @@ public record TableProgress(
 
     /// The first offset that has not taken effect, and a batch that the partition was seen to hold.
     ///
-/// @param aheadTo some later changes before this offset have taken effect too, unless it is 0
-public record Place(long offset, @Nullable Landmark landmark, @JsonInclude(JsonInclude.Include.NON_DEFAULT) long aheadTo) {
-static final Place START = new Place(0, null);
+    /// @param aheadTo some later changes before this offset have taken effect too, unless it is 0
+    public record Place(
+            long offset,
+            @Nullable Landmark landmark,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long aheadTo) {
+        static final Place START = new Place(0, null);
 
-public Place(long offset, @Nullable Landmark landmark) {
-this(offset, landmark, 0);
-}
+        public Place(long offset, @Nullable Landmark landmark) {
+            this(offset, landmark, 0);
+        }
     }
 
     /// Something for the status to show.

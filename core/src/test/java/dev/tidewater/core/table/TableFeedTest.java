@@ -1,6 +1,5 @@
 package dev.tidewater.core.table;
 
-import dev.tidewater.testing.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;
+import dev.tidewater.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;

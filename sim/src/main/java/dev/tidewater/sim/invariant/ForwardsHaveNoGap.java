@@ -1,6 +1,7 @@
 package dev.tidewater.sim.invariant;
 
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.graph.ChangePlace;
 import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.BridgeShare;
@@ -20,7 +21,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -129,13 +129,23 @@ public final class ForwardsHaveNoGap implements Invariant {
             }
             if (next == null
                     || next.offset() != origin.offset()
-                    || !List.of(Envelope.NONE, originalOf(origin).envelope(false))
-                            .contains(copy.envelope(true))
+                    || !isTrueEnvelope(copy.envelope(true), origin)
                     || !Arrays.equals(next.payload().key(), payload.key())
                     || !Arrays.equals(next.payload().value(), payload.value())) {
                 throw broken("lane " + home + " got a copy of " + origin + ", but was owed " + next);
             }
         }
+    }
+
+    /// A keyed table's change has its place instead of its headers.
+    private boolean isTrueEnvelope(Envelope copied, Origin origin) {
+        Envelope original = originalOf(origin).envelope(false);
+        ChangePlace place = ChangePlace.in(copied);
+        return place == null
+                ? copied.equals(Envelope.NONE) || copied.equals(original)
+                : place.partition() == origin.lane().index()
+                        && place.offset() == origin.offset()
+                        && copied.timestampMs() == original.timestampMs();
     }
 
     private Stored originalOf(Origin origin) {

@@ -80,6 +80,7 @@ public final class SavepointsEqualReference implements Invariant {
                 checkCopies(job, lane, records, counts, expected);
             } else if (job.stageFor(layout, layout.stage(lane.stage())).isPresent()) {
                 checkResumeOffset(job, lane, records);
+                expectEarlyRecords(job, lane, records, expected);
             }
         });
         if (!found.equals(expected)) {
@@ -94,10 +95,14 @@ public final class SavepointsEqualReference implements Invariant {
         return these.stream().filter(each -> !butNot.contains(each)).limit(3).toList();
     }
 
-    private Set<String> stateOfReference(SavedJob job) {
-        Graph graph = job.version() == JobVersion.FIRST
+    private Graph graphOf(SavedJob job) {
+        return job.version() == JobVersion.FIRST
                 ? layout.graph()
                 : Editions.of(layout, job.upgrades().get(job.version() - JobVersion.FIRST - 1));
+    }
+
+    private Set<String> stateOfReference(SavedJob job) {
+        Graph graph = graphOf(job);
         Graph version = graph.within(layout.graph().wiring());
         Map<Integer, Node.Keyed> operators = new HashMap<>();
         graph.operators().forEach(operator -> operators.put(graph.numberOf(operator), operator));
@@ -163,6 +168,29 @@ public final class SavepointsEqualReference implements Invariant {
                     : record.offset() < offset && isLater && record.payload().key() != null) {
                 throw broken(
                         "lane %s is to resume at %d from %d, but has %s".formatted(lane, offset, job.timeMs(), record));
+            }
+        }
+    }
+
+    /// A source that has had no version yet keeps all the events that a restored job would not read.
+    private void expectEarlyRecords(SavedJob job, LaneId lane, List<Stored> records, Set<String> expected) {
+        Graph version = graphOf(job).within(layout.graph().wiring());
+        if (!version.awaits(version.rootOfStage(lane.stage()))) {
+            return;
+        }
+        long end = job.stage(lane.stage()).lanes().get(lane.index()).resumeOffset();
+        for (Stored record : records) {
+            Slice key = Slice.of(record.payload().key());
+            if (record.offset() < end && key.length() > 0 && record.payload().origin(signer, lane) == null) {
+                expected.add(textOf(
+                        lane.stage(),
+                        new Item.Waiting(
+                                key,
+                                job.timeMs(),
+                                lane.index(),
+                                record.offset(),
+                                Slice.of(record.payload().value()),
+                                record.envelope(false))));
             }
         }
     }

@@ -1,10 +1,8 @@
 package dev.tidewater.tools.verify;
 
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.table.DeclaredTable;
-
 import dev.tidewater.api.table.Row;
 import dev.tidewater.api.table.Rows;
 import dev.tidewater.core.log.Partition;
@@ -19,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -54,8 +53,8 @@ final class TableRowsCheck implements AutoCloseable {
     private @Nullable TableProgress last;
     private String rowsId = "";
 
-/// The keys of the changes that may have counted ahead of their turn. They are judged in their turn.
-private final Set<ByteBuffer> ahead = new HashSet<>();
+    /// The keys of the changes that may have counted ahead of their turn. They are judged in their turn.
+    private final Set<ByteBuffer> ahead = new HashSet<>();
 
     private boolean isWhole = true;
 
@@ -143,9 +142,8 @@ private final Set<ByteBuffer> ahead = new HashSet<>();
         for (int index = 0; index < progress.places().size(); index++) {
             lookAhead(parts.get(index), progress.places().get(index).aheadTo());
         }
-        
+
         compare(recorded, changes, fromMs);
-        
     }
 
     private void lookAhead(Part part, long to) {
@@ -216,7 +214,8 @@ private final Set<ByteBuffer> ahead = new HashSet<>();
             found.put(keyOf(row.key()), ByteBuffer.wrap(requireNonNull(row.value())));
         }
         long wrong = Stream.of(rows.keySet(), found.keySet(), changes.keySet())
-                .flatMap(Set::stream).filter(key -> !ahead.contains(key))
+                .flatMap(Set::stream)
+                .filter(key -> !ahead.contains(key))
                 .filter(key -> changes.containsKey(key)
                         ? !mayWin(requireNonNull(changes.get(key)).values(), found.get(key))
                         : !Objects.equals(rows.get(key), found.get(key)))

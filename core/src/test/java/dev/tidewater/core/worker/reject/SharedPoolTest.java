@@ -1,8 +1,5 @@
 package dev.tidewater.core.worker.reject;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.Semaphore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -31,10 +28,13 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// One worker with a thread for each lane, under the real watchdog. A hang replaces its job, pool and threads.
 @Tag("slow")
@@ -189,7 +189,7 @@ class SharedPoolTest {
         private final ExecutorService pool = Executors.newSingleThreadExecutor();
         private final ThreadLocal<StringBuilder> buffers = ThreadLocal.withInitial(StringBuilder::new);
         private final Semaphore permit = new Semaphore(1);
-private final boolean polls;
+        private final boolean polls;
 
         Pooled(boolean polls) {
             this.polls = polls;
