@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tidewater.core.bridge.ArrivalLog.Place;
 import dev.tidewater.core.model.BridgeShare;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
@@ -41,7 +42,7 @@ public record Progress(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, Long> waitingMs,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean fenced,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Gaps gaps,
-        @JsonInclude(JsonInclude.Include.NON_NULL) ArrivalLog.@Nullable Place arrivals) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Place arrivals) {
     public static final Progress NONE = new Progress(Map.of(), 0, 0);
 
     public Progress {
@@ -146,7 +147,7 @@ public record Progress(
                 latestMs,
                 fenced || other.fenced,
                 knownGaps().plus(other.knownGaps()),
-                ArrivalLog.Place.later(arrivals, other.arrivals));
+                Place.later(arrivals, other.arrivals));
     }
 
     /// For each partition, the offset before which every record has its copy. Each ferry reads all partitions for its
