@@ -11,9 +11,11 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Params;
+import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.ledger.Marks;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.logbook.OutputCount;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
@@ -81,6 +83,31 @@ class LargeLaneCountsTest {
         }
         assertThat(verdicts()).as("once the lane is idle").containsExactly(STANDS, ABANDONED, STANDS, ABANDONED);
         assertThat(requireNonNull(cluster.leader()).outputCounts()).allMatch(count -> count.reachedMs() > 0);
+    }
+
+    @Test
+    void anElectionDoesNotLowerALargeLanesCounts() {
+        pass(20);
+        send("a");
+        loseAnInput();
+        var leaders = cluster.leaders();
+        leaders.forEach(Node::kill);
+        leaders.forEach(Node::start);
+
+        Scene.await(world.scheduler(), () -> !counts().isEmpty());
+
+        assertThat(counts().stream().mapToLong(OutputCount::count).sum())
+                .as("the first counts that the new leader gives")
+                .isEqualTo(128);
+    }
+
+    private List<OutputCount> counts() {
+        var leader = cluster.leader();
+        try {
+            return leader == null ? List.of() : leader.outputCounts();
+        } catch (RefusedException _) {
+            return List.of();
+        }
     }
 
     private static Setup withFrequentSummaries() {

@@ -131,6 +131,8 @@ public final class KeptStateCounts implements Invariant {
     public void demand(List<Outcome> outcomes, Standing standing) {
         List<Outcome.Sent> abandoned =
                 outcomes.stream().flatMap(each -> each.abandoned().stream()).toList();
+        List<Outcome.Sent> repeated =
+                outcomes.stream().flatMap(each -> each.repeated().stream()).toList();
         List<Partition> gaps =
                 outcomes.stream().flatMap(each -> each.gaps().stream()).toList();
         List<Partition> expired =
@@ -143,7 +145,7 @@ public final class KeptStateCounts implements Invariant {
         SINKS.forEach(sink -> demandAll(sink, survivors, "have survived"));
         SINKS.forEach(sink -> demandAll(sink, checkpointed, "checkpoints had"));
         demandThatStagesAgree();
-        SINKS.forEach(sink -> demandAnswers(sink, abandoned, expired));
+        SINKS.forEach(sink -> demandAnswers(sink, abandoned, repeated, expired));
         SINKS.forEach(sink -> demandStanding(sink, Outcome.unvouched(outcomes), gaps, standing));
     }
 
@@ -236,12 +238,18 @@ public final class KeptStateCounts implements Invariant {
     }
 
     /// A trimmed record need not be listed if the acceptance has said that its sink's output had expired.
-    private void demandAnswers(String sink, List<Outcome.Sent> abandoned, List<Partition> expired) {
+    private void demandAnswers(
+            String sink, List<Outcome.Sent> abandoned, List<Outcome.Sent> repeated, List<Partition> expired) {
         Map<Input, Integer> unanswered = placesInState(sink);
         Set<Input> counted = Set.copyOf(unanswered.keySet());
         Set<Stored> held = heldIn(sink);
+        Map<Input, Long> lastCounts = new HashMap<>();
         for (Written each : writtenTo(sink).reversed()) {
             Answer answer = Answer.of(each.sink(), each.record());
+            boolean isListedRepeat =
+                    Long.valueOf(answer.count()).equals(lastCounts.putIfAbsent(each.input(), answer.count()))
+                            && counted.contains(each.input())
+                            && answer.isAmong(repeated);
             Integer place = unanswered.remove(each.input());
             boolean mayCountTwice = isGivenUp(sink, each.input()) && counted.contains(each.input());
             boolean hasExpired = expired.contains(answer.sink())
@@ -250,6 +258,7 @@ public final class KeptStateCounts implements Invariant {
                     && held.contains(each.record())
                     && !hasExpired
                     && !mayCountTwice
+                    && !isListedRepeat
                     && !answer.isAmong(abandoned)) {
                 throw broken("an answer in %s does not stand and is not listed: %s to %s, among %s"
                         .formatted(sink, answer, each.input(), abandoned));
