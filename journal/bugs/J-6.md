@@ -28,6 +28,7 @@ The source's lanes begin under the version before, which lacked the source and r
 | An event waits in the agenda for the next whole second, again and again, and the source's first version begins at one | Chosen (`Graph.awaits`). A savepoint carries such events, since refusing a final one would leave the job with no way on. |
 
 A source that a version has removed still rejects its records, and one that 0.5.0 added replays as it did. Each early record is put off once a second, so a distant `upgrade --at` with busy producers is costly.
+A real restore first put such events behind those that were stamped with the very time of the savepoint, and they now keep their offsets as their causes.
 The version begins up to a second later in that source. The test is `ReshapingTest.anAddedSourcesEarlyRecordIsNotRejected`.
 
 ## Open: a worker of 0.4.0 in a rolling upgrade

@@ -195,8 +195,8 @@ public final class BinAssembler {
 
             ByteWriter cause = new ByteWriter();
             LaneId from = new LaneId(stage.index(), waiting.partition());
-            if (layout.spec().resizing() != null && layout.goesByStamps(stage)) {
-                Entries.writeEventCause(cause, from, waiting.offset());
+            if (waiting.keepsItsPlaceIn(layout, stage)) {
+Entries.writeEventCause(cause, from, waiting.offset());
             } else {
                 Entries.writeOriginalsCause(cause, stage, new Origin(from, waiting.offset()));
             }

@@ -117,7 +117,7 @@ final class SavedStart {
         read(lane, item -> {
             show(item, state);
             if (!isOwn && item instanceof Item.Waiting waiting) {
-                if (layout.spec().resizing() != null && layout.goesByStamps(layout.stage(lane.stage()))) {
+                if (waiting.keepsItsPlaceIn(layout, layout.stage(lane.stage()))) {
                     reference.keep(waiting.partition(), inputOf(waiting));
                 } else {
                     waiting.keptBy(layout.spec().beginning(), SavedStage.inputOf(layout, layout.stage(lane.stage())))
