@@ -10,11 +10,14 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.message.CoordinatorMessage.Directions;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.savepoint.Allowances;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.workload.Shapes;
+import dev.tidewater.sim.world.Scheduler;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -131,6 +134,28 @@ class ReshapingTest {
         assertThat(partitionOf("job.rejects").records())
                 .map(reject -> new String(reject.payload().headers().get("tidewater.reason"), UTF_8))
                 .allMatch(reason -> reason.contains("an unlucky hash"));
+    }
+
+    @Test
+    void aSavepointCarriesEarlyRecordsInTheirOrder() throws IOException {
+        Graph first = Shop.graphOf(flow -> flow.source("in", Shop.TEXT, Shop.TEXT));
+        Graph next = Shop.graphOf(flow -> {
+            var in = flow.source("in", Shop.TEXT, Shop.TEXT);
+            flow.source("new", Shop.TEXT, Shop.TEXT).sink("added", Shop.TEXT);
+            return in;
+        });
+        try (Shop shop = new Shop(1, first.within(first.wiring().extendedBy(next)))) {
+            List<String> sent = new ArrayList<>();
+            shop.ask(true);
+            for (int ms = 0; ms < 7_000; ms++) {
+                sent.add("at " + ms);
+                shop.send(shop.kafka(), "new", sent.getLast());
+                shop.scheduler.runFor(Scheduler.MS);
+            }
+            shop.restore(shop.awaitSavepoint(), shop.kafka(), Allowances.NONE, next, 1);
+
+            assertThat(Shop.read(shop.kafka(), "added")).isEqualTo(sent);
+        }
     }
 
     @Test

@@ -91,7 +91,10 @@ final class Shop implements AutoCloseable {
     List<String> advice = List.of();
 
     Shop(int lanes, Reading reading) {
-        Graph graph = graphOf(reading);
+        this(lanes, graphOf(reading));
+    }
+
+    Shop(int lanes, Graph graph) {
         World world = kafkaFor(new Layout(graph, specOf(lanes, startsOf(graph))));
         Ledgers seen = new Ledgers(world.layout(), world.brokers(), scheduler);
         cluster = new Cluster(world);

@@ -196,7 +196,7 @@ public final class BinAssembler {
             ByteWriter cause = new ByteWriter();
             LaneId from = new LaneId(stage.index(), waiting.partition());
             if (waiting.keepsItsPlaceIn(layout, stage)) {
-Entries.writeEventCause(cause, from, waiting.offset());
+                Entries.writeEventCause(cause, from, waiting.offset());
             } else {
                 Entries.writeOriginalsCause(cause, stage, new Origin(from, waiting.offset()));
             }

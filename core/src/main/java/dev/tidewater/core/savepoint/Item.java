@@ -1,11 +1,11 @@
 package dev.tidewater.core.savepoint;
 
-import dev.tidewater.core.model.Restoration;
-import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.model.Layout;
 import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Beginning;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Restoration;
+import dev.tidewater.core.model.Stage;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.Set;
@@ -53,12 +53,13 @@ public sealed interface Item {
     ///
     /// @param partition of the bridged topic, as is the offset
     record Waiting(Slice key, long timeMs, int partition, long offset, Slice value, Envelope envelope) implements Item {
-/// Whether it goes by its partition and offset among a source's events of the same millisecond. One from just
-/// the savepoint's time has to, since it has waited for its source's first version, and precedes them.
-public boolean keepsItsPlaceIn(Layout layout, Stage stage) {
-Restoration start = layout.spec().restoration();
-return layout.goesByStamps(stage) && (layout.spec().resizing() != null || (start != null && start.timeMs() == timeMs));
-}
+        /// Whether it goes by its partition and offset among a source's events of the same millisecond. One from just
+        /// the savepoint's time has to, since it has waited for its source's first version, and precedes them.
+        public boolean keepsItsPlaceIn(Layout layout, Stage stage) {
+            Restoration start = layout.spec().restoration();
+            return layout.goesByStamps(stage)
+                    && (layout.spec().resizing() != null || (start != null && start.timeMs() == timeMs));
+        }
 
         /// Added to the partition of a record whose topic has been left behind. A bin would otherwise take a record of
         /// the new topic, with the same time and place, for its repeat.
