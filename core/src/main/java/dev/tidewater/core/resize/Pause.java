@@ -12,6 +12,11 @@ import java.util.Map;
 /// @param wallMs when the lanes should get there
 /// @param timesMs by stage. None is later than that of a stage which feeds it.
 public record Pause(long id, long wallMs, Map<Integer, Long> timesMs, boolean isRehearsal) {
+    /// False for a stage that has been added since. A layout meets such a pause when the job goes back to it.
+    public boolean covers(LaneId lane) {
+        return timesMs.containsKey(lane.stage());
+    }
+
     public SaveOrder orderFor(LaneId lane) {
         return new SaveOrder(id, requireNonNull(timesMs.get(lane.stage())), SaveOrder.RESIZE, true);
     }

@@ -97,7 +97,7 @@ public final class JobRestore implements AutoCloseable {
                     .forEach((setting, count) -> settings.put(setting.name(), count.toString()));
         }
         if (former != null) {
-            former.recipe().params().forEach((name, value) -> settings.put(Setting.PARAM_PREFIX + name, value));
+            former.dueRecipe().params().forEach((name, value) -> settings.put(Setting.PARAM_PREFIX + name, value));
         }
         for (String name : request.droppedParams()) {
             if (settings.remove(Setting.PARAM_PREFIX + name) == null) {

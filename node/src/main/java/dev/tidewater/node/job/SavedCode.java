@@ -33,6 +33,9 @@ public final class SavedCode {
     /// Those that had begun at the savepoint's time.
     private final List<JobVersion> upgrades;
 
+    /// The same, with any that was to begin at that very time.
+ private final List<JobVersion> due;
+
     /// The `url` is the savepoint's.
     public SavedCode(Savepoint savepoint, JobRecord job, String url) throws IOException {
         this.job = job;
@@ -48,7 +51,8 @@ public final class SavedCode {
         this.upgrades = savepoint.job().upgrades().stream()
                 .filter(each -> each.number() <= savepoint.job().version())
                 .toList();
-        this.versions = new VersionStore(job, first, first.graph(job.params()), url, scratch);
+        this.due = savepoint.job().upgrades().stream().filter(each -> upgrades.contains(each) || each.fromMs() <= savepoint.job().timeMs()).toList();
+ this.versions = new VersionStore(job, first, first.graph(job.params()), url, scratch);
     }
 
     /// Empty if no job wrote the savepoint.
@@ -62,8 +66,7 @@ public final class SavedCode {
         return upgrades;
     }
 
-    Hosting hosting() {
-        return versions.hostingOf(recipe());
+    Hosting hosting() { return versions.hostingOf(dueRecipe());
     }
 
     JobRecord job() {
@@ -80,9 +83,12 @@ public final class SavedCode {
         return versions.newest(upgrades);
     }
 
+    /// That of the version which a restored job goes on with, unless it is given other code.
+ VersionStore.Recipe dueRecipe() { return versions.newest(due); }
+
     /// Its name in the savepoint. A job that comes with Tidewater has none.
     Optional<String> jar() {
-        return Optional.ofNullable(recipe().jar()).map(versions::mended).or(() -> Optional.ofNullable(firstJar));
+        return Optional.ofNullable(dueRecipe().jar()).map(versions::mended).or(() -> Optional.ofNullable(firstJar));
     }
 
     /// Refuses code that cannot take over the state as of `timeMs`. The very same version always can.

@@ -322,6 +322,21 @@ class JobRestoreTest {
         }
     }
 
+    /// A job whose source has grown stops at just that time.
+    @Test
+    void anUpgradeThatIsDueAtTheSavepointsTimeHolds() throws IOException {
+        Config config = config("due", "List");
+        JobRecord job = JobCreation.ensure(config, _ -> {});
+        JobCode code = JobCode.load(config);
+        long timeMs = Math.max(TIME_MS, job.spec().startMs() + 2);
+        String id = new VersionStore(job, code, code.graph(job.params()), job.store(), dir)
+                .draft(new UpgradesView(List.of(), 0, 0), null, Map.of("alarms", "expiring"), Consent.NONE, timeMs)
+                .store();
+        String url = save(config, job, "due-last", 0L, 0, List.of(new JobVersion(2, id, timeMs)));
+
+        assertThat(restore(url, config, Map.of("store", dir.resolve("due-2").toString())).params()).containsEntry("alarms", "expiring");
+    }
+
     @Test
     void aJobWhoseSourceHasGrownCanBeStarted() throws IOException {
         Config config = config("grown", "List");
@@ -602,8 +617,9 @@ class JobRestoreTest {
         seal(config, JobRecord.decode(record.getBytes(UTF_8)), new SavepointWriter(store, "table"), savepoint.job());
     }
 
-    private static String save(Config config, JobRecord job, String name, @Nullable Long ledgerEnd, long offset)
-            throws IOException {
+    private static String save(Config config, JobRecord job, String name, @Nullable Long ledgerEnd, long offset) throws IOException { return save(config, job, name, ledgerEnd, offset, List.of()); }
+
+ private static String save(Config config, JobRecord job, String name, @Nullable Long ledgerEnd, long offset, List<JobVersion> pending) throws IOException {
         String url = dir.resolve(name).toString();
         SavepointWriter writer = new SavepointWriter(CheckpointStore.open(url), job.id());
         writer.claim();
@@ -628,10 +644,7 @@ class JobRestoreTest {
                         job.name(),
                         Math.max(TIME_MS, job.spec().startMs() + 2),
                         ledgerEnd != null,
-                        JobVersion.FIRST,
-                        List.of(),
-                        stages,
-                        ledgerEnd));
+                        JobVersion.FIRST, pending, stages, ledgerEnd));
         return url;
     }
 

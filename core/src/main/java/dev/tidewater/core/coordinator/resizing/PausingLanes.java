@@ -27,7 +27,7 @@ record PausingLanes(List<Lane> lanes) {
     /// on the takeover there.
     void order(@Nullable Pause pause, long lastId) {
         for (Lane lane : lanes) {
-            SaveOrder wanted = pause == null ? null : pause.orderFor(lane.id());
+            SaveOrder wanted = pause == null || !pause.covers(lane.id()) ? null : pause.orderFor(lane.id());
             Saving saving = lane.ledger().saving();
             SaveOrder standing = saving != null && saving.order().pauses() ? saving.order() : null;
             if (lane.isQuiet() && !Objects.equals(standing, wanted) && (standing == null || standing.id() <= lastId)) {
