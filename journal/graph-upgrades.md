@@ -76,6 +76,6 @@ An event's path has no new work. A window's closing finds its operator in a map 
 
 - **The time is recorded for each lane.** A lane that hears of the upgrade only after that time, say during an outage,
   switches as soon as it does, and the stages that it feeds switch no earlier. `status` then says so, and gives the latest such time.
-- **A version and its time outlast a loss in Kafka.** If Kafka goes back to before an upgrade that added topics, restart all nodes. The coordinators then create
+- **A version and its time outlast a loss in Kafka.** If Kafka goes back to before an upgrade that added topics, the coordinators create
   those topics again, and `accept-loss` lists them with the other losses. Keep producers away from an added source until its topic is back,
   because a topic that someone else has created and written to is refused.

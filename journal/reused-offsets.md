@@ -15,6 +15,7 @@ So we listed every field that holds an offset of the input.
 
 Two uses of `Migration.ends` are not cut. `SizeLimit` keeps the older limit at reused offsets, where all ferries must agree, and rejects what passes it.
 `Layout.sourceTimeFrom` is an offset among a bridge's copies, where nobody knows the exact place of a loss. It matters only if a job of 0.1.0 keeps its state after Kafka has gone back to before its migration.
+`--keep-state` then refuses until the partition is given up (`KeptStateTest.soAreCopiesFromBeforeAMigration`).
 
 ## Options
 

@@ -46,6 +46,5 @@ Consumers that ignore the counts see that output twice. We take that over a gap,
 
 ## What is left
 
-- A divergence, `skip --force` and `set-time-back` do not go back past a takeover, since they name bins and offsets of the present layout.
-- A job that 0.5.0 resized has lost its former layout.
+- A job that 0.5.0 resized has lost its former layout. That release deleted the files and the topics, so no program could go back to them.
 - The former layout has the drains, the autopilot and the schedules that it had at the takeover.

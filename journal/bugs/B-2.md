@@ -1,7 +1,7 @@
-# B-2: a Kafka from a backup needs `--give-up`
+# B-2, J-36 and the rest of kept-1: a Kafka from a backup needed `--give-up`
 
 - **Found by** a review of the manual and the journal.
-- **How it showed.** A job cannot go back after a loss that reaches back over about 15 minutes. With kept state, surviving input may then be missed or counted twice. J-36 and the rest of [kept-1](kept-1.md) are the same bug.
-- **Cause.** `PointCatalog.dropSurplus` keeps two proven points, although input is kept for a day.
-- **Fix.** None has been tried yet. The plan is to keep a point for each of the last two hours and each quarter of `input-retention`. That may cost seven more copies of the state, so it needs a setting, and older points must give way in a full store.
-- **Test.** `OpenLossBugsTest.restorePointsReachAsFarBackAsTheInput` is expected to fail.
+- **How it showed.** A job could not go back after a loss that reached back over about 15 minutes. With kept state, surviving input might then be missed or counted twice.
+- **Cause.** `PointCatalog.dropSurplus` kept two proven points, although input is kept for a day.
+- **Fix.** Older points are thinned out instead, and reach as far as `input-retention`. [The reach of restore points](../reach-of-points.md) has the design and its cost.
+- **Test.** `ReachTest`, `PointCatalogTest` and `FullStoreTest`, and `restore-points/full-store.sh` on a real cluster.

@@ -30,7 +30,9 @@ It costs some seconds of abandoned output, and the pause of a restore. Each save
 
 ## What is left
 
-- `--keep-state` is refused, so a job with no whole point from before that time needs an earlier savepoint.
+- A job with no whole point from before that time can keep its state if all of its newest checkpoints precede that time (`RestoreLossTest.aGrownSourceHasAWayOnWithoutAnyPoint`).
+  Its savepoint then has the bridges go on from their beginnings, unless a point still holds for them.
+  Otherwise it needs an earlier savepoint. That is a true limit: the state that is left has had a key's later records without the earlier ones, and no state from before them is left to compute it from.
 - A savepoint needs all lanes in one version. The stop is moved to before an upgrade that was due within 10 s of it. If a lane began the version later still, and after the stop, the savepoint fails.
 
 `GrownSourceTest` shows it in the simulator, and `going-back/resized RELEASE wait:10 grow:4 back restore:4 check` on a real cluster.

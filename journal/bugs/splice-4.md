@@ -8,3 +8,7 @@ The cause was that the former layout's files and topics were deleted as soon as 
 The former layout is now kept, and `accept-loss` goes back to it. [Going back past a resize](../undoing-a-resize.md) has the design, the other options and the cost.
 
 `ResizeLossTest.aJobGoesBackPastItsTakeover` shows both. `theJobGoesOnAfterAnyLoss` now demands that going back succeeds, with every input answered, unless state was kept before.
+
+At first a replay that differs, `skip --force` and `set-time-back` did not undo a resize, since they name bins and offsets of the present layout. They do now.
+An offset counts only in a partition that the former layout reads too, since any other lane began after all of that layout's seals. The bins do not matter, because all output since the point is compared again.
+`FormerLayoutTest` shows that for a replay and for a leap. No test covers `skip --force` there.

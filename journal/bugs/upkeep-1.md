@@ -7,4 +7,6 @@
 - **Cost.** None in steady state.
 - **Test.** `KeptTest`.
 
-A total that kept bins share with others is spared whole. If such another bin's replay gives its result another key, that result counts under both. We know this only from reading.
+A total that kept bins share with others is spared whole. If such another bin's replay gives its result another key, that result would count under both. We know that only from reading.
+A sum cannot be taken apart, and the kept bins cannot compute their part again without the lost input. So `--keep-state` now searches the exchange for such a total, and refuses until that partition is given up.
+It searches only if a sender's lane has kept bins and more than one checkpoint. `KeptStateTest.aTotalThatKeptBinsShareWithOthersIsGivenUpOnlyByName` shows it.

@@ -20,6 +20,7 @@ import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.resizing.Resizes;
 import dev.tidewater.core.coordinator.retention.LogbookCheckpoints;
 import dev.tidewater.core.coordinator.retention.PointCatalog;
+import dev.tidewater.core.coordinator.retention.Reach;
 import dev.tidewater.core.coordinator.retention.Round;
 import dev.tidewater.core.coordinator.retention.StoreHealth;
 import dev.tidewater.core.coordinator.runtime.AwakeClock;
@@ -105,7 +106,7 @@ public final class Coordinator implements AutoCloseable {
                 new StoreHealth(readers.size(), awake),
                 logbook,
                 new LogbookCheckpoints(),
-                new PointCatalog(settings.inputRetentionMs(), settings.reach(), awake));
+                new PointCatalog(settings.inputRetentionMs(), new Reach(settings.reachMs()), awake));
         candidate = new Candidate(name, context);
         needs = new Needs(context);
     }

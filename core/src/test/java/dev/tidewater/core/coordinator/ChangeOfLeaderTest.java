@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.tidewater.core.coordinator.cluster.ClusterRecord;
 import dev.tidewater.core.coordinator.frontier.Aggregator;
 import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
+import dev.tidewater.core.ledger.LedgerCodec;
+import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.log.Sighting;
@@ -16,6 +19,10 @@ import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.resize.Pause;
+import dev.tidewater.core.resize.ResizeRun;
+import dev.tidewater.core.resize.Sizes;
+import dev.tidewater.core.resize.Takeover;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -104,6 +111,24 @@ class ChangeOfLeaderTest {
 
         assertThat(rig.leader().status().problems())
                 .containsExactly("the clock of broker 0 is 45 s behind the other clocks; set it right");
+    }
+
+    /// So it is after an undone resize, if an upgrade had added a stage in between.
+    @Test
+    void aPauseFromBeforeAStageLeavesThatAlone() {
+        ResizeRun run = ResizeRun.of(2, new Sizes(4, 480, 2, 8), ResizeRun.State.FOLLOWING, 0)
+                .pausing(new Pause(1, 1, Map.of(0, 1L), false))
+                .decided(new Takeover(Map.of(0, 1L), Map.of(), Map.of(), Map.of()));
+        LedgerCodec.append(
+                requireNonNull(rig.coordinators.get(rig.leader())).appender(rig.layout.clusterLedger()),
+                new ClusterRecord.Decided(rig.leader().status().term(), new ClusterRecord.ResizeChanged(run)));
+        rig.coordinators.clear();
+        rig.startCoordinator("c0");
+        rig.run(6_000);
+
+        assertThat(rig.records(LedgerRecord.SaveOrdered.class))
+                .as("one for each of the source's lanes")
+                .hasSize(4);
     }
 
     private Logbook.LanePage page() {

@@ -77,6 +77,7 @@ final class Coordination implements AutoCloseable {
                     CompactionLags.connectionOf(cluster, topics),
                     log -> new Coordinator(
                             name, cluster.layout(), settings, log, outbox, board, logbook, clock, planner::execute));
+            new ExtensionGuard(cluster).beforeRestart();
             restart.now();
         });
     }

@@ -123,8 +123,7 @@ public final class CoordinatorNode {
             serving = serve(job);
             List.copyOf(running.values()).forEach(this::drop);
             LOG.info("The job now has {}", Sizes.of(job.spec()));
-        } else if (job.remakes(serving.layout().cluster.job())
-                || job.lacksTopicsOf(serving.layout().cluster.job())) {
+        } else if (job.remakes(serving.layout().cluster.job())) {
             restart.now();
         }
     }

@@ -51,7 +51,18 @@ record ExtensionGuard(Cluster cluster) {
         }
     }
 
-    private boolean restore() throws IOException {
+    /// Workers may still run with topics that Kafka has lost. A coordinator that starts afresh for those must find
+    /// them.
+    void beforeRestart() {
+        try {
+            var _ = restore();
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("The job's sinks and stages are compared with the store's later: {}", e.toString());
+        }
+    }
+
+    /// See [StoredExtensions#restore].
+    boolean restore() throws IOException {
         try (CheckpointStore store = cluster.openStore()) {
             return in(store).restore();
         }

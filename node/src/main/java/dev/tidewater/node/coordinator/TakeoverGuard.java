@@ -26,8 +26,8 @@ final class TakeoverGuard {
         this.cluster = cluster;
     }
 
-    /// Amends a record that lacks a restore, a takeover or its undoing. It returns at once, since the store may be
-    /// away.
+    /// Amends a record that lacks a restore, added topics, a takeover or its undoing. It returns at once, since the
+    /// store may be away.
     void check(JobRecord job) {
         thread.execute(() -> Waits.until(Waits.FOREVER, RETRY, () -> compare(job)));
     }
@@ -36,6 +36,7 @@ final class TakeoverGuard {
         try (Topics topics = Topics.open(cluster.connection())) {
             if (seen.id().equals(cluster.job().id())) {
                 new JobResize(cluster.as(seen), topics).followStore();
+                var _ = new ExtensionGuard(cluster.as(seen)).restore();
             } else {
                 var _ = RestoredRecord.regain(seen, cluster.job().store(cluster.config()), cluster.config(), topics);
             }

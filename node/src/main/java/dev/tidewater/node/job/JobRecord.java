@@ -251,11 +251,6 @@ public record JobRecord(
         return Optional.ofNullable(successor).map(next -> with(next, null));
     }
 
-    /// Whether it is of the same layout as a record that was read before, and has lost an upgrade that added topics.
-    public boolean lacksTopicsOf(JobRecord known) {
-        return suffix().equals(known.suffix()) && !topics.keySet().containsAll(known.topics.keySet());
-    }
-
     /// Whether it is of the same layout as an earlier record, with topics that were made again since.
     public boolean remakes(JobRecord earlier) {
         return suffix().equals(earlier.suffix())

@@ -34,7 +34,7 @@ public final class SavedCode {
     private final List<JobVersion> upgrades;
 
     /// The same, with any that was to begin at that very time.
- private final List<JobVersion> due;
+    private final List<JobVersion> due;
 
     /// The `url` is the savepoint's.
     public SavedCode(Savepoint savepoint, JobRecord job, String url) throws IOException {
@@ -51,8 +51,11 @@ public final class SavedCode {
         this.upgrades = savepoint.job().upgrades().stream()
                 .filter(each -> each.number() <= savepoint.job().version())
                 .toList();
-        this.due = savepoint.job().upgrades().stream().filter(each -> upgrades.contains(each) || each.fromMs() <= savepoint.job().timeMs()).toList();
- this.versions = new VersionStore(job, first, first.graph(job.params()), url, scratch);
+        this.due = savepoint.job().upgrades().stream()
+                .filter(each -> upgrades.contains(each)
+                        || each.fromMs() <= savepoint.job().timeMs())
+                .toList();
+        this.versions = new VersionStore(job, first, first.graph(job.params()), url, scratch);
     }
 
     /// Empty if no job wrote the savepoint.
@@ -66,7 +69,8 @@ public final class SavedCode {
         return upgrades;
     }
 
-    Hosting hosting() { return versions.hostingOf(dueRecipe());
+    Hosting hosting() {
+        return versions.hostingOf(dueRecipe());
     }
 
     JobRecord job() {
@@ -84,7 +88,9 @@ public final class SavedCode {
     }
 
     /// That of the version which a restored job goes on with, unless it is given other code.
- VersionStore.Recipe dueRecipe() { return versions.newest(due); }
+    VersionStore.Recipe dueRecipe() {
+        return versions.newest(due);
+    }
 
     /// Its name in the savepoint. A job that comes with Tidewater has none.
     Optional<String> jar() {

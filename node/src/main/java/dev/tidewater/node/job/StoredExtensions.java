@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 /// The store's copy of each [JobExtension]. A version outlasts a loss in Kafka, so its sinks and stages have to as
 /// well. Every method blocks.
 ///
-/// @param job the record that this process started with
+/// @param job a record that this process has read
 public record StoredExtensions(CheckpointStore store, JobRecord job, Layout layout, KafkaConfig kafka) {
     private static final Logger LOG = LoggerFactory.getLogger(StoredExtensions.class);
     private static final String FOLDER = "extensions";
@@ -30,7 +30,7 @@ public record StoredExtensions(CheckpointStore store, JobRecord job, Layout layo
         }
     }
 
-    /// Returns whether the store has a later wiring than this process. If so, Kafka has been given it back.
+    /// Returns whether the store has a later wiring than that record. If so, Kafka has been given it back.
     public boolean restore() throws IOException {
         Optional<Extension> later = findLater();
         later.filter(this::isLost)
@@ -61,7 +61,8 @@ public record StoredExtensions(CheckpointStore store, JobRecord job, Layout layo
                 .filter(revision -> revision.matches("\\d{1,9}"))
                 .mapToInt(Integer::parseInt)
                 .reduce(0, Math::max);
-        if (newest <= layout.revision()) {
+        Wiring known = job.wiring();
+        if (newest <= (known == null ? 0 : known.revision())) {
             return Optional.empty();
         }
         return Optional.of(PackedJson.find(store, FOLDER, prefix + newest, Extension.class)

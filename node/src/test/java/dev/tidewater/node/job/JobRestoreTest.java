@@ -49,6 +49,7 @@ import dev.tidewater.state.savepoint.SavepointManifest;
 import dev.tidewater.state.savepoint.SavepointWriter;
 import dev.tidewater.state.savepoint.ShareWriter;
 import dev.tidewater.state.store.CheckpointStore;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -325,16 +326,33 @@ class JobRestoreTest {
     /// A job whose source has grown stops at just that time.
     @Test
     void anUpgradeThatIsDueAtTheSavepointsTimeHolds() throws IOException {
-        Config config = config("due", "List");
+        assertThat(restoreBeforeUpgrade("due", 0).params()).containsEntry("alarms", "expiring");
+    }
+
+    /// It stops a few seconds before that time if the partitions are found soon after.
+    @Test
+    @KnownBug(id = "squall-5", failsWith = "the restored job's versions")
+    void soDoesOneThatIsDueJustAfterIt() throws IOException {
+        JobRecord job = restoreBeforeUpgrade("soon", 3_000);
+        try (CheckpointStore store = CheckpointStore.attach(job.store())) {
+            assertThat(job.params().containsKey("alarms")
+                            || !store.list("versions").isEmpty())
+                    .as("the restored job's versions have the upgrade")
+                    .isTrue();
+        }
+    }
+
+    private static JobRecord restoreBeforeUpgrade(String name, long beforeMs) throws IOException {
+        Config config = config(name, "List");
         JobRecord job = JobCreation.ensure(config, _ -> {});
         JobCode code = JobCode.load(config);
         long timeMs = Math.max(TIME_MS, job.spec().startMs() + 2);
         String id = new VersionStore(job, code, code.graph(job.params()), job.store(), dir)
                 .draft(new UpgradesView(List.of(), 0, 0), null, Map.of("alarms", "expiring"), Consent.NONE, timeMs)
                 .store();
-        String url = save(config, job, "due-last", 0L, 0, List.of(new JobVersion(2, id, timeMs)));
+        String url = save(config, job, name + "-last", 0L, 0, List.of(new JobVersion(2, id, timeMs + beforeMs)));
 
-        assertThat(restore(url, config, Map.of("store", dir.resolve("due-2").toString())).params()).containsEntry("alarms", "expiring");
+        return restore(url, config, Map.of("store", dir.resolve(name + "-2").toString()));
     }
 
     @Test
@@ -617,9 +635,14 @@ class JobRestoreTest {
         seal(config, JobRecord.decode(record.getBytes(UTF_8)), new SavepointWriter(store, "table"), savepoint.job());
     }
 
-    private static String save(Config config, JobRecord job, String name, @Nullable Long ledgerEnd, long offset) throws IOException { return save(config, job, name, ledgerEnd, offset, List.of()); }
+    private static String save(Config config, JobRecord job, String name, @Nullable Long ledgerEnd, long offset)
+            throws IOException {
+        return save(config, job, name, ledgerEnd, offset, List.of());
+    }
 
- private static String save(Config config, JobRecord job, String name, @Nullable Long ledgerEnd, long offset, List<JobVersion> pending) throws IOException {
+    private static String save(
+            Config config, JobRecord job, String name, @Nullable Long ledgerEnd, long offset, List<JobVersion> pending)
+            throws IOException {
         String url = dir.resolve(name).toString();
         SavepointWriter writer = new SavepointWriter(CheckpointStore.open(url), job.id());
         writer.claim();
@@ -644,7 +667,10 @@ class JobRestoreTest {
                         job.name(),
                         Math.max(TIME_MS, job.spec().startMs() + 2),
                         ledgerEnd != null,
-                        JobVersion.FIRST, pending, stages, ledgerEnd));
+                        JobVersion.FIRST,
+                        pending,
+                        stages,
+                        ledgerEnd));
         return url;
     }
 

@@ -100,6 +100,16 @@ class StoredExtensionsTest {
     }
 
     @Test
+    void soItDoesFromACoordinatorThatStillHasThem() throws IOException {
+        JobRecord extended = created.rewired(grown, created.topics());
+        seenWith(extended).keep();
+
+        assertThat(new StoredExtensions(store, created, seenWith(extended).layout(), kafka).restore())
+                .isTrue();
+        assertThat(recorded().wiring()).isEqualTo(grown);
+    }
+
+    @Test
     void aTopicThatIsLeftKeepsItsRecords() throws IOException {
         JobExtension.make(created, first, grown, kafka, _ -> {});
         JobRecord extended = recorded();

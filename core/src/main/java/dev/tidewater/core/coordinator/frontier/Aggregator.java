@@ -1,7 +1,5 @@
 package dev.tidewater.core.coordinator.frontier;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidewater.core.coordinator.runtime.AwakeClock;
 import dev.tidewater.core.coordinator.runtime.Every;
 import dev.tidewater.core.coordinator.view.StatusView.ExchangeView;
@@ -151,7 +149,10 @@ public final class Aggregator {
             }
         }
         for (Arrivals arrivals : report.arrivals()) {
-            requireNonNull(sources.get(arrivals.stage())).advice.onReport(arrivals);
+            SourceFrontier source = sources.get(arrivals.stage());
+            if (source != null) { // Kafka may have lost the upgrade that added it.
+                source.advice.onReport(arrivals);
+            }
         }
         for (WorkerMessage.Frontier frontier : report.frontiers()) {
             if (!followRollback(frontier.rollback())) {

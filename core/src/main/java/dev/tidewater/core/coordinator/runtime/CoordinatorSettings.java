@@ -1,6 +1,5 @@
 package dev.tidewater.core.coordinator.runtime;
 
-import dev.tidewater.core.coordinator.retention.Reach;
 import dev.tidewater.core.ledger.LedgerCursor;
 import dev.tidewater.core.plan.PaceLimits;
 import java.time.Duration;
@@ -115,7 +114,7 @@ public record CoordinatorSettings(
                 stuckInputs);
     }
 
-    public Reach reach() {
-        return new Reach(Math.min(pointReachMs, inputRetentionMs));
+    public long reachMs() {
+        return Math.min(pointReachMs, inputRetentionMs);
     }
 }
