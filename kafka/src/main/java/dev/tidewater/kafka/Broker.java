@@ -22,6 +22,8 @@ final class Broker {
 
     /// When the latest metadata request that it answered was sent.
     long metadataAskedNs;
+    /// When the first since then was sent, or `Long.MAX_VALUE` if none was. `Long.MIN_VALUE` until it has answered one.
+    long unansweredSinceNs = Long.MIN_VALUE;
 
     private long lostLeadershipNs;
 

@@ -284,6 +284,11 @@ public final class KafkaLog implements Log, AutoCloseable {
     }
 
     @Override
+    public List<String> silentBrokers() {
+        return routes.silentBrokers();
+    }
+
+    @Override
     public List<String> silentFollowers() {
         return Stream.concat(offsets.silentFollowers().stream(), census.silent())
                 .distinct()

@@ -34,6 +34,8 @@ final class Routes {
     private static final long DELETED_AFTER_NS = 10 * SECOND;
     /// Ample time for news of an election to reach most brokers.
     private static final long GONE_BACK_AFTER_NS = 3 * SECOND;
+    /// A broker that is well answers long before this.
+    private static final long SILENT_AFTER_NS = 5 * SECOND;
 
     private static final class Watched {
         final Map<Integer, Route> routes = new HashMap<>();
@@ -65,6 +67,7 @@ final class Routes {
     private int turn = ThreadLocalRandom.current().nextInt(1 << 16);
     private long askedNs = -URGENT_INTERVAL_NS;
     private long dueNs;
+    private long silentDueNs;
 
     Routes(KafkaConfig config, Network network) {
         this.network = network;
@@ -167,6 +170,19 @@ final class Routes {
         return !live.isEmpty() && silentSince(live.keySet(), timeNs).isEmpty();
     }
 
+    /// See [dev.tidewater.core.log.Log#silentBrokers].
+    List<String> silentBrokers() {
+        long nowNs = time.nowNs();
+        List<Broker> silent = live.values().stream()
+                .filter(broker -> broker.unansweredSinceNs < nowNs - SILENT_AFTER_NS)
+                .toList();
+        if (!silent.isEmpty() && nowNs >= silentDueNs) {
+            silentDueNs = nowNs + SECOND;
+            silent.forEach(this::ask);
+        }
+        return silent.stream().map(Broker::toString).sorted().toList();
+    }
+
     private List<Integer> silentSince(Collection<Integer> ids, long timeNs) {
         return ids.stream()
                 .filter(id ->
@@ -196,6 +212,7 @@ final class Routes {
         Connection connection = broker.metadata.free();
         if (connection != null) {
             long sentNs = time.exactNs();
+            broker.unansweredSinceNs = Math.min(broker.unansweredSinceNs, sentNs);
             connection.start(new Call<>(Api.METADATA, request(), answer -> apply(broker, sentNs, answer), () -> {}));
         }
         return connection != null;
@@ -214,6 +231,7 @@ final class Routes {
             return;
         }
         source.metadataAskedNs = sentNs;
+        source.unansweredSinceNs = Long.MAX_VALUE;
         Map<Integer, Broker> listed = new HashMap<>();
         answer.brokers().forEach(broker -> listed.put(broker.nodeId(), network.broker(broker.host(), broker.port())));
         live.values().stream()

@@ -82,6 +82,16 @@ class DeposedLeaderTest {
         log.await("one's silence", Rig.TIMEOUT, () -> !log.hasHeardAllBrokers(3_000));
     }
 
+    @Test
+    void aLogThatNeedsNoBrokerFindsOutWhichOneIsSilent() throws IOException {
+        brokers.get(2).close();
+        List<String> closed = List.of(brokers.get(2).address());
+        try (KafkaLog idle = KafkaLog.open(new KafkaConfig(brokers.getFirst().address()))) {
+            idle.await("the others' answers", Rig.TIMEOUT, () -> idle.silentBrokers().equals(closed));
+            assertThat(idle.stalledMs()).isZero();
+        }
+    }
+
     /// A stall gets a worker evicted, which is no help if the follower is lost to everybody.
     @Test
     void aSilentFollowerIsAStallOnceKafkaHasHadTimeToDropIt() throws IOException {
@@ -92,6 +102,7 @@ class DeposedLeaderTest {
         assertThat(Duration.ofNanos(System.nanoTime() - askedNs)).isGreaterThanOrEqualTo(Duration.ofSeconds(20));
         assertThat(end).isNotDone();
         assertThat(log.silentFollowers()).containsExactly(brokers.get(2).address());
+        assertThat(log.silentBrokers()).contains(brokers.get(2).address());
         brokers.forEach(broker -> broker.belief = new Belief(0, 4, List.of(0, 1), 10, 11));
         brokers.forEach(broker -> broker.fenced = Set.of(2));
         assertThat(join(end)).isEqualTo(11);

@@ -1,5 +1,6 @@
 package dev.tidewater.sim;
 
+import dev.tidewater.core.message.SilentBrokers;
 import static dev.tidewater.sim.world.Scheduler.MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -297,6 +298,7 @@ class AcceptedLossTest {
                     0,
                     false,
                     false,
+                    SilentBrokers.NONE,
                     List.of(),
                     List.of(),
                     List.of(),

@@ -289,6 +289,10 @@ final class StatusViews {
                     "capacity is short: %s cannot keep up with more bins, so steps to it wait; add workers and `rebalance`"
                             .formatted(worker));
         }
+        String missed = roster.cutOff().get(worker);
+        if (missed != null) {
+            problems.add("%s cannot reach the broker at %s, and gets no bins until it does".formatted(worker, missed));
+        }
         if (roster.demoted().containsKey(worker)) {
             problems.add("%s is slow, and gets no bins until it keeps up: %s"
                     .formatted(worker, roster.demoted().get(worker)));

@@ -111,6 +111,12 @@ public interface Log {
         return false;
     }
 
+    /// The addresses of the live brokers that have never answered this log, or have left it unanswered for some
+    /// seconds. Repeated calls have them asked again, whether or not it needs them.
+    default List<String> silentBrokers() {
+        return List.of();
+    }
+
     /// The addresses of the followers for which the proof of an end has waited some seconds.
     default List<String> silentFollowers() {
         return List.of();

@@ -45,6 +45,7 @@ public sealed interface WorkerMessage {
             long logThrottledMs,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hearsAllBrokers,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean queuesForBroker,
+            SilentBrokers silentBrokers,
             List<Followed> followed,
             List<Problem> problems,
             @Nullable List<SuspectFile> suspects,
@@ -55,6 +56,7 @@ public sealed interface WorkerMessage {
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) int wiring)
             implements WorkerMessage {
         public Heartbeat {
+            silentBrokers = Objects.requireNonNullElse(silentBrokers, SilentBrokers.NONE);
             site = Objects.requireNonNullElse(site, Site.UNKNOWN);
             unreached = Objects.requireNonNullElse(unreached, List.of());
             unreachedNames = Objects.requireNonNullElse(unreachedNames, Map.of());

@@ -257,6 +257,11 @@ public final class SplicedLog implements Log {
     }
 
     @Override
+    public List<String> silentBrokers() {
+        return log.silentBrokers();
+    }
+
+    @Override
     public List<String> silentFollowers() {
         return log.silentFollowers();
     }

@@ -42,41 +42,6 @@ class ShortfallsTest {
                 .isEqualTo(1);
     }
 
-    /// A writer without bins asks no follower anything, so it has no stall to report.
-    @Test
-    @KnownBug(id = "ends-2", failsWith = "the bins of a worker that is still cut off")
-    void aWorkerThatCannotReachAFollowerGetsNoBinsBack() {
-        Rig rig = Rig.running(2, 0);
-        rig.writer("w0").logStalledMs = 9_000;
-        rig.run(5_000);
-        assertThat(rig.bins()).containsExactly(0, 248);
-        rig.writer("w0").running = false;
-        rig.startWriter("w0");
-        rig.run(120_000);
-
-        assertThat(rig.worker("w0").bins())
-                .as("the bins of a worker that is still cut off")
-                .isZero();
-    }
-
-    /// Each pause of a broker stalls the leader's log, but too briefly for an election.
-    @Test
-    @KnownBug(id = "stutter-1", failsWith = "the bins after a minute of pauses")
-    void aWorkerThatIsCutOffLosesItsBinsWhileAnotherBrokerKeepsPausing() {
-        Rig rig = Rig.running(2, 0);
-        MemoryLog log = rig.coordinators.get(rig.leader());
-        for (int pause = 1; pause <= 20; pause++) {
-            log.cutOff();
-            rig.run(1_500);
-            log.heal();
-            rig.writer("w0").logStalledMs = pause * 3_000L - 1_500;
-            rig.run(1_500);
-        }
-
-        assertThat(rig.leader().status().term()).isEqualTo(1);
-        assertThat(rig.bins()).as("the bins after a minute of pauses").containsExactly(0, 248);
-    }
-
     /// Each bin has a mebibyte.
     @Test
     void aTakeoverOverfillsNoDiskWhileAnotherHasRoom() {

@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator;
 
+import dev.tidewater.core.message.SilentBrokers;
 import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Cut;
@@ -59,6 +60,7 @@ public final class StubWriter {
     long logThrottledMs;
     boolean hearsAllBrokers;
     boolean queuesForBroker;
+    SilentBrokers silentBrokers = SilentBrokers.NONE;
     /// If it is set, the writer reports this disk, and that every bin of its lanes has a mebibyte.
     public long diskBytes;
     public long lagMs;
@@ -118,6 +120,7 @@ public final class StubWriter {
                 logThrottledMs,
                 hearsAllBrokers,
                 queuesForBroker,
+                silentBrokers,
                 followed,
                 problems,
                 List.of(),

@@ -1,5 +1,6 @@
 package dev.tidewater.node.link;
 
+import dev.tidewater.core.message.SilentBrokers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.message.CoordinatorMessage.Directions;
@@ -144,6 +145,7 @@ class LinkTest {
                 0,
                 false,
                 false,
+                SilentBrokers.NONE,
                 List.of(),
                 List.of(),
                 List.of(),

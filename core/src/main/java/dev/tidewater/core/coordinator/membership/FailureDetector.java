@@ -21,6 +21,11 @@ public final class FailureDetector {
     /// For how long after this coordinator's log has stalled the writers' may still be recovering.
     private static final long RECOVERY_MS = 3_000;
 
+    /// For how long a writer may stall while it advances in a broker's queue of new connections.
+    private static final long QUEUING_MS = 180_000;
+    /// The same while some broker does not answer it at all. A client waits no longer for one connection.
+    private static final long QUEUING_UNANSWERED_MS = 30_000;
+
     private static final long HEALTHY_MS = 1_000;
     /// A writer that is well has been heard within so long.
     private static final long LATELY_MS = 250;
@@ -42,6 +47,8 @@ public final class FailureDetector {
     /// A term starts as if after a stall, since a lost broker is a likely reason for the election.
     private long ownStallMs;
 
+    private long sweptMs;
+
     /// @param isCovered whether each of a writer's bins has a warm standby
     public FailureDetector(
             CoordinatorSettings settings, Roster roster, Log log, Predicate<Member> isCovered, Clock clock) {
@@ -51,6 +58,7 @@ public final class FailureDetector {
         this.log = log;
         this.clock = clock;
         ownStallMs = clock.nowMs();
+        sweptMs = ownStallMs;
     }
 
     /// If not, a broker or its quota is to blame for what writers fail to do in time.
@@ -67,7 +75,10 @@ public final class FailureDetector {
         long nowMs = clock.nowMs();
         if (log.stalledMs() > HEALTHY_MS) {
             ownStallMs = nowMs;
+        } else {
+            roster.members().forEach(member -> member.onLeaderServed(nowMs - sweptMs));
         }
+        sweptMs = nowMs;
         roster.responsive()
                 .forEach(member ->
                         stalls.note(member.worker(), member.heartbeat().logStalledMs(), nowMs));
@@ -91,8 +102,7 @@ public final class FailureDetector {
                     && isCovered.test(member)
                     && mayHurry(member, nowMs)) {
                 doomSilent(member, nowMs, ", and it has standbys");
-            } else if (member.heartbeat().logStalledMs() > Math.max(stallLimitMs, ownStallLimitMs(member, nowMs))
-                    && hasLogServedLately()
+            } else if (hasStalledTooLong(member, Math.max(stallLimitMs, ownStallLimitMs(member, nowMs)))
                     && othersReachLog(member)) {
                 roster.doom(member, "it cannot reach the log, and other workers can");
             }
@@ -105,12 +115,19 @@ public final class FailureDetector {
         }
     }
 
+    /// A broker that keeps pausing never leaves this coordinator's log well for long, so the times between add up.
+    private boolean hasStalledTooLong(Member member, long limitMs) {
+        return hasLogServedLately()
+                ? member.heartbeat().logStalledMs() > limitMs
+                : member.stalledAloneMs() > limitMs + RECOVERY_MS;
+    }
+
     /// A writer that all brokers answer waits for Kafka, as its successor would. It is still evicted in the end, since
     /// a network can pass small requests and lose large ones.
     private long ownStallLimitMs(Member member, long nowMs) {
         if (member.heartbeat().queuesForBroker()) {
             // Its successor would begin at the end of that queue, with no connections.
-            return Long.MAX_VALUE;
+            return member.missedBrokers().isEmpty() ? QUEUING_MS : QUEUING_UNANSWERED_MS;
         }
         return Math.max(
                 STALLED_MS * member.patience(nowMs),
@@ -183,10 +200,11 @@ public final class FailureDetector {
         return latest != null && latest.firstHeardMs() > member.firstHeardMs() && roster.isResponsive(latest);
     }
 
+    /// Other workers need not talk to a follower that this one waits for, so their lack of a stall is not enough.
     private boolean othersReachLog(Member member) {
-        return roster.latest().stream()
-                .anyMatch(other -> !other.worker().equals(member.worker())
-                        && other.heartbeat().logStalledMs() < HEALTHY_MS
-                        && roster.isResponsive(other));
+        List<String> awaited = member.heartbeat().silentBrokers().awaited();
+        return roster.responsiveBeside(member)
+                .anyMatch(other -> other.heartbeat().logStalledMs() < HEALTHY_MS
+                        && awaited.stream().allMatch(other::reaches));
     }
 }

@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.membership;
 
+import dev.tidewater.core.message.SilentBrokers;
 import dev.tidewater.core.message.WorkerMessage.Followed;
 import dev.tidewater.core.message.WorkerMessage.Heartbeat;
 import dev.tidewater.core.message.WorkerMessage.Problem;
@@ -26,6 +27,8 @@ public final class Member {
     private static final long RECOVERED_MS = 60_000;
 
     private static final int MOST_DOUBLINGS = 3;
+    /// A log that is well stalls for no longer.
+    static final long SLUGGISH_MS = 1_000;
 
     /// Bins of one lane that have been in the writer's problems without a break.
     public record Trouble(BinSet bins, long sinceMs, String text) {}
@@ -42,6 +45,11 @@ public final class Member {
     private int survivals;
     /// How many of those were evicted for their silence.
     private int silences;
+
+    /// Whether its predecessor ended without the log, or without a broker that it had lost so.
+    private boolean followsStall;
+    /// For how much of its present stall the leader's log was served.
+    private long stalledAloneMs;
 
     private boolean fellSilent;
     /// When it was first heard, or last late before it had recovered.
@@ -76,6 +84,7 @@ public final class Member {
                 0,
                 false,
                 false,
+                SilentBrokers.NONE,
                 List.of(),
                 List.of(),
                 List.of(),
@@ -138,6 +147,29 @@ public final class Member {
         returns = 1 + (lastedMs < LASTING_MS ? earlier.returns : 0);
         survivals = heartbeat.first() ? 0 : 1 + (earlier.hasRecovered(earlier.lastHeardMs) ? 0 : earlier.survivals);
         silences = Math.min(survivals, earlier.silences + (earlier.fellSilent ? 1 : 0));
+        followsStall = earlier.isSluggish() || !earlier.missedBrokers().isEmpty();
+    }
+
+    boolean isSluggish() {
+        return heartbeat.logStalledMs() > SLUGGISH_MS;
+    }
+
+    /// The brokers that do not answer it. They count only once its thread has stalled, since a job may not need all.
+    List<String> missedBrokers() {
+        return followsStall || isSluggish() ? heartbeat.silentBrokers().all() : List.of();
+    }
+
+    boolean reaches(String broker) {
+        return !heartbeat.silentBrokers().all().contains(broker);
+    }
+
+    /// Notes that the leader's log has been served for so much longer.
+    void onLeaderServed(long elapsedMs) {
+        stalledAloneMs = Math.min(heartbeat.logStalledMs(), stalledAloneMs + elapsedMs);
+    }
+
+    long stalledAloneMs() {
+        return stalledAloneMs;
     }
 
     void markSilent() {
@@ -201,6 +233,9 @@ public final class Member {
             lostLinkMs = NEVER;
         } else if (firstHeardMs != NEVER && !heartbeat.unreached().containsAll(latest.unreached())) {
             lostLinkMs = nowMs;
+        }
+        if (latest.logStalledMs() < heartbeat.logStalledMs()) {
+            stalledAloneMs = 0;
         }
         heartbeat = latest;
         if (firstHeardMs == NEVER) {
@@ -315,6 +350,7 @@ public final class Member {
 
     void forgetTerm() {
         holdings.clear();
+        stalledAloneMs = 0;
         doom = null;
         evicted = false;
         isLeftOver = false;

@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.membership;
 
+import java.util.stream.Stream;
 import dev.tidewater.core.message.WorkerMessage.Heartbeat;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Writer;
@@ -25,8 +26,6 @@ public final class Roster {
     private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
     /// For how long a writer that holds nothing is remembered, which keeps a dead worker in the status.
     private static final long MEMORY_MS = 3_600_000;
-    /// A writer whose log has stalled for longer than this gets no bins if others can take them.
-    private static final long SLUGGISH_MS = 1_000;
 
     private static final long LATELY_MS = 60_000;
     /// A living process replaces a writer well within this time.
@@ -76,7 +75,7 @@ public final class Roster {
         if (!heartbeat.first() || member.firstHeardMs() != Member.NEVER) {
             noteSilence(slots.get(member.slot()), nowMs);
         }
-        if (nowMs - member.lastHeardMs() > silenceMs / 2 || heartbeat.logStalledMs() > SLUGGISH_MS) {
+        if (nowMs - member.lastHeardMs() > silenceMs / 2 || heartbeat.logStalledMs() > Member.SLUGGISH_MS) {
             member.onLate(nowMs);
         }
         member.onHeartbeat(heartbeat, nowMs);
@@ -229,10 +228,33 @@ public final class Roster {
     public List<Member> takers() {
         List<Member> willing =
                 responsive().stream().filter(member -> !isEmptying(member)).toList();
-        List<Member> healthy = willing.stream()
-                .filter(member -> member.heartbeat().logStalledMs() <= SLUGGISH_MS && !isDemoted(member))
-                .toList();
-        return healthy.isEmpty() ? willing : healthy;
+        Map<String, String> cutOff = cutOff();
+        List<Member> connected = preferring(willing, member -> !cutOff.containsKey(member.worker()));
+        return preferring(connected, member -> !member.isSluggish() && !isDemoted(member));
+    }
+
+    private static List<Member> preferring(List<Member> all, Predicate<Member> isBetter) {
+        List<Member> better = all.stream().filter(isBetter).toList();
+        return better.isEmpty() ? all : better;
+    }
+
+    /// The workers that miss a broker which another worker reaches, each with such a broker's address.
+    public Map<String, String> cutOff() {
+        Map<String, String> cutOff = new HashMap<>();
+        for (Member member : slots.values()) {
+            for (String broker : member.missedBrokers()) {
+                if (clock.nowMs() - member.lastHeardMs() < RESTART_MS
+                        && responsiveBeside(member).anyMatch(other -> !other.isSluggish() && other.reaches(broker))) {
+                    cutOff.putIfAbsent(member.worker(), broker);
+                }
+            }
+        }
+        return cutOff;
+    }
+
+    /// The responsive writers of all other workers.
+    Stream<Member> responsiveBeside(Member member) {
+        return slots.values().stream().filter(other -> !other.worker().equals(member.worker()) && isResponsive(other));
     }
 
     /// Starts a writer's eviction.

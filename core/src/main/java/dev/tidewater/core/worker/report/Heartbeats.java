@@ -1,5 +1,6 @@
 package dev.tidewater.core.worker.report;
 
+import dev.tidewater.core.message.SilentBrokers;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.HiddenFields;
 import dev.tidewater.core.message.CoordinatorMessage;
@@ -82,6 +83,7 @@ public final class Heartbeats {
                     context.log().throttledMs(),
                     stalledMs > 0 && context.log().hasHeardAllBrokers(Math.min(stalledMs, LATELY_MS)),
                     stalledMs > 0 && context.log().isQueuingForBroker(),
+                    new SilentBrokers(context.log().silentBrokers(), context.log().silentFollowers()),
                     followed,
                     problems(lanes),
                     context.state().suspects(),
