@@ -1,3 +1,3 @@
 # K1-30: Uploads to a slow store may never finish
 
-**Open.** See [K2-25](K2-25.md).
+See [K2-25](K2-25.md).

@@ -5,6 +5,9 @@
 - **Cause.** `KafkaLog.stalledMs` counted only appends and fetches, so `FailureDetector` never saw an `EndProof` that waited.
 - **Fix.** A proof counts as a stall from 20 s after its leader has answered. By then Kafka has dropped a follower that is dead or frozen, which ends the proof. From 5 s on, `status` gives the follower's address.
 - **Rejected.** Counting from the question. Neither the coordinator nor other workers need talk to that follower, so they would look healthy when it died, and the bridge's worker would be evicted for nothing.
-- **Cost.** Output waits about 22 s and a takeover. A healthy worker can be evicted if Kafka takes over 20 s to drop a lost follower, as with a raised `broker.session.timeout.ms`. If no worker reaches a follower that stays in sync, the bridge's owners are evicted in turn.
-- **Still open.** The evicted worker rejoins and gets its bins back while still cut off, after a delay that grows, so the wait recurs. Without bins it asks no follower anything, and the leader cannot tell.
-- **Tests.** `DeposedLeaderTest.aSilentFollowerIsAStallOnceKafkaHasHadTimeToDropIt` and `HeartbeatsTest`. `ShortfallsTest.aWorkerThatCannotReachAFollowerGetsNoBinsBack` is expected to fail.
+- **Cost.** Output waits about 22 s and a takeover. A healthy worker can be evicted if Kafka takes over 20 s to drop a lost follower, as with a raised `broker.session.timeout.ms`.
+- **What that left.** The evicted worker got its bins back while it was still cut off, so the wait recurred. If no worker reached the follower, the bridge's owners were evicted in turn.
+- **Second fix.** Each heartbeat names the live brokers that do not answer its writer, whether or not that has bins. After a stall, a worker gets no bins while it misses a broker that another worker reaches, unless no other can take them. A wait for a follower evicts a writer only if another worker reaches that follower.
+- **Rejected.** Keeping bins from every worker that misses a broker. In a shared Kafka the job may never need that one.
+- **Limits.** The first wait of about 22 s remains, since until then Kafka may yet drop the follower. A worker of release 0.5.0 names no brokers, and counts as reaching all.
+- **Tests.** `DeposedLeaderTest`, `HeartbeatsTest` and `BrokerTroubleTest`.

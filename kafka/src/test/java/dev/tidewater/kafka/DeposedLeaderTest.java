@@ -87,7 +87,10 @@ class DeposedLeaderTest {
         brokers.get(2).close();
         List<String> closed = List.of(brokers.get(2).address());
         try (KafkaLog idle = KafkaLog.open(new KafkaConfig(brokers.getFirst().address()))) {
-            idle.await("the others' answers", Rig.TIMEOUT, () -> idle.silentBrokers().equals(closed));
+            idle.await(
+                    "the others' answers",
+                    Rig.TIMEOUT,
+                    () -> idle.silentBrokers().equals(closed));
             assertThat(idle.stalledMs()).isZero();
         }
     }

@@ -1,6 +1,5 @@
 package dev.tidewater.sim;
 
-import dev.tidewater.core.message.SilentBrokers;
 import static dev.tidewater.sim.world.Scheduler.MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -12,6 +11,7 @@ import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Loss;
+import dev.tidewater.core.message.SilentBrokers;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;

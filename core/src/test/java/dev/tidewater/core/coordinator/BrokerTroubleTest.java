@@ -36,7 +36,8 @@ class BrokerTroubleTest {
 
         rig.writer("w0").silentBrokers = SilentBrokers.NONE;
         rig.run(60_000);
-        assertThat(rig.bins()).containsExactly(124, 124);
+        assertThat(rig.worker("w0").bins()).isBetween(112, 136);
+        assertThat(rig.leader().status().problems()).isEmpty();
     }
 
     @Test

@@ -1,6 +1,5 @@
 package dev.tidewater.core.coordinator;
 
-import dev.tidewater.core.message.SilentBrokers;
 import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Cut;
@@ -16,6 +15,7 @@ import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.message.CoordinatorMessage.Directions;
+import dev.tidewater.core.message.SilentBrokers;
 import dev.tidewater.core.message.Usage;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.message.WorkerMessage.Followed;

@@ -1,9 +1,9 @@
 package dev.tidewater.node.link;
 
-import dev.tidewater.core.message.SilentBrokers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.message.CoordinatorMessage.Directions;
+import dev.tidewater.core.message.SilentBrokers;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.message.WorkerMessage.KeyState;
 import dev.tidewater.core.model.Formats;

@@ -4,6 +4,8 @@ import dev.tidewater.core.model.Clock;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
@@ -17,7 +19,8 @@ import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 /// The connections to an S3 server, and how long its answers are waited for.
 ///
 /// Giving up on a write wastes what the server has done for it, and an overloaded one might then never finish any. So
-/// once a write has timed out, writes wait much longer for a while.
+/// once a write has timed out, writes wait much longer for a while, and twice as long again each time that is too
+/// short.
 final class S3Http implements SdkHttpClient {
     /// Enough for every thread that uses the store.
     static final int MAX_CONNECTIONS = 128;
@@ -25,13 +28,16 @@ final class S3Http implements SdkHttpClient {
     private static final long PATIENT_FOR_MS = 600_000;
     static final int TIMES_LONGER = 8;
 
-    private final SdkHttpClient usual;
-    private final SdkHttpClient patient;
+    private final Function<Duration, SdkHttpClient> connections;
+    /// By the silence that each bears.
+    private final Map<Duration, SdkHttpClient> clients = new ConcurrentHashMap<>();
+
     private final Duration silence;
     private final ScheduledExecutorService watchdog = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("s3-watchdog").factory());
     private final Clock clock;
-    private volatile long patientUntilMs = Long.MIN_VALUE;
+    private Duration patience;
+    private long patientUntilMs = Long.MIN_VALUE;
 
     S3Http(Duration silence, Clock clock) {
         this(silence, clock, S3Http::waiting);
@@ -39,10 +45,11 @@ final class S3Http implements SdkHttpClient {
 
     /// @param connections gives a client that bears a silence of some length
     S3Http(Duration silence, Clock clock, Function<Duration, SdkHttpClient> connections) {
-        this.usual = connections.apply(silence);
-        this.patient = connections.apply(silence.multipliedBy(TIMES_LONGER));
+        this.connections = connections;
         this.silence = silence;
+        this.patience = silence;
         this.clock = clock;
+        clients.put(silence, connections.apply(silence));
     }
 
     private static SdkHttpClient waiting(Duration silence) {
@@ -57,18 +64,27 @@ final class S3Http implements SdkHttpClient {
     @Override
     public ExecutableHttpRequest prepareRequest(HttpExecuteRequest request) {
         if (request.httpRequest().method() != SdkHttpMethod.PUT) {
-            return usual.prepareRequest(request);
+            return clients.computeIfAbsent(silence, connections).prepareRequest(request);
         }
-        boolean isPatient = clock.nowMs() < patientUntilMs;
-        ExecutableHttpRequest write = new WatchedWrite(
-                isPatient ? patient : usual, request, silence.multipliedBy(isPatient ? TIMES_LONGER : 1), watchdog);
+        Duration limit = writeLimit();
+        ExecutableHttpRequest write =
+                new WatchedWrite(clients.computeIfAbsent(limit, connections), request, limit, watchdog);
         return new ExecutableHttpRequest() {
             @Override
             public HttpExecuteResponse call() throws IOException {
+                long startMs = clock.nowMs();
                 try {
-                    return write.call();
+                    HttpExecuteResponse answer = write.call();
+                    if (hasUsedHalf(limit, startMs)) {
+                        bear(limit);
+                    }
+                    return answer;
                 } catch (SocketTimeoutException e) {
-                    patientUntilMs = clock.nowMs() + PATIENT_FOR_MS;
+                    // A connection that cannot be opened times out early, and a longer limit would not help it.
+                    bear(
+                            limit.equals(silence) || !hasUsedHalf(limit, startMs)
+                                    ? silence.multipliedBy(TIMES_LONGER)
+                                    : limit.multipliedBy(2));
                     throw e;
                 }
             }
@@ -80,10 +96,25 @@ final class S3Http implements SdkHttpClient {
         };
     }
 
+    private boolean hasUsedHalf(Duration limit, long startMs) {
+        return clock.nowMs() - startMs >= limit.toMillis() / 2;
+    }
+
+    private synchronized Duration writeLimit() {
+        return clock.nowMs() < patientUntilMs ? patience : silence;
+    }
+
+    /// Lets writes wait at least so long for a while.
+    private synchronized void bear(Duration limit) {
+        if (limit.compareTo(writeLimit()) >= 0) {
+            patience = limit;
+            patientUntilMs = clock.nowMs() + PATIENT_FOR_MS;
+        }
+    }
+
     @Override
     public void close() {
         watchdog.shutdownNow();
-        usual.close();
-        patient.close();
+        clients.values().forEach(SdkHttpClient::close);
     }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.state.FakeTime;
-import dev.tidewater.testing.KnownBug;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -12,6 +11,8 @@ import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -24,6 +25,12 @@ import software.amazon.awssdk.http.SdkHttpRequest;
 
 class S3HttpTest {
     private static final Duration SILENCE = Duration.ofMillis(200);
+    private static final HttpExecuteRequest WRITE = HttpExecuteRequest.builder()
+            .request(SdkHttpRequest.builder()
+                    .method(SdkHttpMethod.PUT)
+                    .uri(URI.create("http://127.0.0.1/bucket/file"))
+                    .build())
+            .build();
 
     @Test
     @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -69,25 +76,38 @@ class S3HttpTest {
     }
 
     @Test
-    @KnownBug(id = "K2-25", failsWith = "the try that is answered")
     void aWriteWhoseAnswerTakesThreeMinutesIsAnsweredInTheEnd() throws IOException {
         assertThat(triesUntilAnswered(Duration.ofMinutes(3)))
                 .as("the try that is answered")
                 .isPresent();
     }
 
+    @Test
+    void aWriteWhoseAnswerTakesAnHourIsAnsweredToo() throws IOException {
+        assertThat(triesUntilAnswered(Duration.ofHours(1))).hasValue(7);
+    }
+
+    @Test
+    void connectionsThatCannotBeOpenedDoNotKeepRaisingTheLimit() {
+        FakeTime time = new FakeTime(1);
+        List<Duration> limits = new ArrayList<>();
+        try (S3Http http = new S3Http(S3Store.SILENCE, time, silence -> {
+            limits.add(silence);
+            return new SlowServer(time, Duration.ofDays(1), Duration.ofSeconds(3));
+        })) {
+            for (int tries = 0; tries < 100; tries++) {
+                assertThatThrownBy(http.prepareRequest(WRITE)::call).isInstanceOf(SocketTimeoutException.class);
+            }
+        }
+        assertThat(limits).containsExactly(Duration.ofSeconds(15), Duration.ofMinutes(2));
+    }
+
     private static OptionalInt triesUntilAnswered(Duration answer) throws IOException {
         FakeTime time = new FakeTime(1);
-        HttpExecuteRequest write = HttpExecuteRequest.builder()
-                .request(SdkHttpRequest.builder()
-                        .method(SdkHttpMethod.PUT)
-                        .uri(URI.create("http://127.0.0.1/bucket/file"))
-                        .build())
-                .build();
         try (S3Http http = new S3Http(S3Store.SILENCE, time, silence -> new SlowServer(time, answer, silence))) {
             for (int tries = 1; tries <= 100; tries++) {
                 try {
-                    http.prepareRequest(write).call();
+                    http.prepareRequest(WRITE).call();
                     return OptionalInt.of(tries);
                 } catch (SocketTimeoutException _) {
                     // An upload sends its file again.

@@ -1,6 +1,5 @@
 package dev.tidewater.core.coordinator.membership;
 
-import java.util.stream.Stream;
 import dev.tidewater.core.message.WorkerMessage.Heartbeat;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Writer;
@@ -17,6 +16,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,10 +1,10 @@
 package dev.tidewater.core.worker.report;
 
-import dev.tidewater.core.message.SilentBrokers;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.HiddenFields;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.Link;
+import dev.tidewater.core.message.SilentBrokers;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
@@ -83,7 +83,8 @@ public final class Heartbeats {
                     context.log().throttledMs(),
                     stalledMs > 0 && context.log().hasHeardAllBrokers(Math.min(stalledMs, LATELY_MS)),
                     stalledMs > 0 && context.log().isQueuingForBroker(),
-                    new SilentBrokers(context.log().silentBrokers(), context.log().silentFollowers()),
+                    new SilentBrokers(
+                            context.log().silentBrokers(), context.log().silentFollowers()),
                     followed,
                     problems(lanes),
                     context.state().suspects(),
