@@ -300,7 +300,10 @@ public final class BinRunner {
         Entries.writeEventCause(keptCause, place.lane(), place.offset());
         Envelope envelope =
                 copied != null || programs.at(stampMs).keepsEnvelopes ? envelopeOf(record, copied) : Envelope.NONE;
-        keep(bin, place.timeMs(), entry.set(keptCause), record.key(), record.value(), envelope);
+        boolean isImplied = envelope.timestampMs() == place.timeMs()
+                && Headers.NONE.equals(envelope.headers())
+                && rulesAt(place.timeMs()) >= Rules.SIXTH;
+        keep(bin, place.timeMs(), entry.set(keptCause), record.key(), record.value(), isImplied ? Entries.IMPLIED : envelope);
         return true;
     }
 

@@ -149,7 +149,9 @@ final class DueRunner {
             return committer.finishTimer(bin, run(due), entry.value, output);
         }
         if (programs.at(moment.timeMs).awaitsSource) {
-            bin.agenda.add(Graph.endOfWaitMs(moment.timeMs + 1), Slice.of(due.toArray()));
+            ByteWriter later = new ByteWriter();
+            Entries.writeRecord(later, entry.cause, entry.key, entry.value, entry.envelope(moment.timeMs));
+            bin.agenda.add(Graph.endOfWaitMs(moment.timeMs + 1), new Slice().set(later));
             return true;
         }
         step.beginHabit(stage);
@@ -171,7 +173,7 @@ final class DueRunner {
             return program.runTimer(entry.node, entry.tag);
         }
         if (program.readsEnvelopes) {
-            step.envelope = entry.envelope();
+            step.envelope = entry.envelope(step.timeMs);
         }
         return Block.isIn(entry.cause) ? program.runTotal(entry.value) : program.runRecord(entry.value);
     }

@@ -1,5 +1,6 @@
 package dev.tidewater.core.bin;
 
+import dev.tidewater.api.Headers;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.api.graph.Node;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 /// A record sent to an exchange has its input's cause, followed by its index among what that input sent. It is the
 /// same on any replay, so it also tells repeats apart.
 final class Entries {
+    /// Stands for an envelope with no headers, whose timestamp is its entry's time. It takes one byte.
+    static final Envelope IMPLIED = new Envelope(Long.MIN_VALUE, Headers.NONE);
+
     private static final int TIMER = 0;
     private static final int RECORD = 1;
     private static final int TIMER_KEY_LENGTH_AT = 2 + Integer.BYTES;
@@ -118,12 +122,17 @@ final class Entries {
         out.putLong(tag ^ Long.MIN_VALUE);
     }
 
+    @SuppressWarnings("ReferenceEquality")
     static void writeRecord(ByteWriter out, Slice cause, Slice key, Slice value, Envelope envelope) {
         out.putByte(RECORD);
         cause.copyTo(out);
         ByteReader.putSized(out, key);
         ByteReader.putSized(out, value);
-        envelope.writeTo(out);
+        if (envelope == IMPLIED) {
+            out.putByte(0);
+        } else {
+            envelope.writeTo(out);
+        }
         out.putInt(cause.length());
     }
 
@@ -171,10 +180,12 @@ final class Entries {
         return bytes.offset() + bytes.length();
     }
 
-    /// That of the record entry which was read last.
-    Envelope envelope() {
-        return Envelope.read(
-                value.array(), value.offset() + Math.max(value.length(), 0), in.remaining() - Integer.BYTES);
+    /// That of the record entry which was read last, and is due at this time.
+    Envelope envelope(long timeMs) {
+        int length = in.remaining() - Integer.BYTES;
+        return length == 1
+                ? new Envelope(timeMs, Headers.NONE)
+                : Envelope.read(value.array(), value.offset() + Math.max(value.length(), 0), length);
     }
 
     /// Points this object's fields at an entry's parts.

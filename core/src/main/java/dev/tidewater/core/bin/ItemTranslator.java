@@ -154,11 +154,11 @@ public final class ItemTranslator implements Exporter.Translator {
                     original.lane().index(),
                     savedOffset(original),
                     entries.value,
-                    entries.envelope()));
+                    entries.envelope(timeMs)));
         } else if (savesEarly && hasWaitedForVersion(timeMs)) {
             Origin event = Entries.eventOf(entries.cause);
             out.accept(new Item.Waiting(
-                    entries.key, cutMs, event.lane().index(), event.offset(), entries.value, entries.envelope()));
+                    entries.key, cutMs, event.lane().index(), event.offset(), entries.value, entries.envelope(timeMs)));
         } else {
             leftOut.take(timeMs, entry);
         }
@@ -166,7 +166,7 @@ public final class ItemTranslator implements Exporter.Translator {
 
     /// Whether the entry in hand has been put off for its source's first version. A restored job reads on behind it.
     private boolean hasWaitedForVersion(long timeMs) {
-        return timeMs == Graph.endOfWaitMs(cutMs) && entries.envelope().timestampMs() != timeMs;
+        return timeMs == Graph.endOfWaitMs(cutMs) && entries.envelope(timeMs).timestampMs() != timeMs;
     }
 
     /// A resized job goes on raising the origins of its copies, and a restored one does not.
