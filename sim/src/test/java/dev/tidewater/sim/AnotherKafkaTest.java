@@ -76,6 +76,20 @@ class AnotherKafkaTest {
     }
 
     @Test
+    void aSharedTablesTopicWithRecordsIsRefusedToo() throws IOException {
+        try (Shop shop = new Shop(2, flow -> {
+            var rates = flow.sharedTable("rates", TEXT, TEXT);
+            return flow.source("in", TEXT, TEXT).leftJoin("join", rates, (key, _) -> key, (event, _) -> event);
+        })) {
+            World next = shop.anotherKafka();
+            shop.send(next, "rates", "a mirror's copy");
+            Savepoint last = shop.stop();
+
+            assertThatThrownBy(() -> shop.restore(last, next, NEW_INPUT)).hasMessageContaining("--new-input rates");
+        }
+    }
+
+    @Test
     void aDeclaredStartHoldsOnlyForATopicThatTheSavepointHasNothingOf() throws IOException {
         try (Shop shop = bridging(BridgeTime.arrival())) {
             Layout old = shop.kafka().layout();

@@ -303,7 +303,13 @@ public final class BinRunner {
         boolean isImplied = envelope.timestampMs() == place.timeMs()
                 && Headers.NONE.equals(envelope.headers())
                 && rulesAt(place.timeMs()) >= Rules.SIXTH;
-        keep(bin, place.timeMs(), entry.set(keptCause), record.key(), record.value(), isImplied ? Entries.IMPLIED : envelope);
+        keep(
+                bin,
+                place.timeMs(),
+                entry.set(keptCause),
+                record.key(),
+                record.value(),
+                isImplied ? Entries.IMPLIED : envelope);
         return true;
     }
 

@@ -1,7 +1,7 @@
 package dev.tidewater.core.bin;
 
-import dev.tidewater.api.Headers;
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.Headers;
 import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.ledger.Rewinds;

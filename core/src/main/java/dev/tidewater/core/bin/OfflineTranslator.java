@@ -122,7 +122,12 @@ public final class OfflineTranslator implements Exporter.Translator {
                 totals.onRecord(parts.key, timeMs);
             }
             sink.accept(new Item.Waiting(
-                    parts.key, timeMs, stage.binNumber(lane.index(), bin), rank++, parts.value, parts.envelope(kept.timeMs())));
+                    parts.key,
+                    timeMs,
+                    stage.binNumber(lane.index(), bin),
+                    rank++,
+                    parts.value,
+                    parts.envelope(kept.timeMs())));
         }
         records.clear();
         if (totals != null) {

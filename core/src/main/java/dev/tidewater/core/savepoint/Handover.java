@@ -297,6 +297,11 @@ public record Handover(
                 checkNewInput(layout, input.name());
             }
         }
+        if (succession.shared().isEmpty()) {
+            layout.graph().tableTopics().stream()
+                    .filter(this::isMovedTable)
+                    .forEach(topic -> checkNewInput(layout, topic));
+        }
     }
 
     private void checkSink(Layout layout, Layout old, Topic sink) {

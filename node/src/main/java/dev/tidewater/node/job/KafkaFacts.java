@@ -12,6 +12,8 @@ import dev.tidewater.kafka.BlockingLog;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.state.savepoint.Savepoint;
+import dev.tidewater.state.savepoint.SavepointManifest;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,11 +33,12 @@ record KafkaFacts(Topics topics, KafkaConfig bound) implements TopicFacts {
         }
         JobRecord job = former.job();
         Set<String> existing = kafka.names();
-        Set<String> shared = job.topics().entrySet().stream()
+        SavepointManifest.Tables tables = savepoint.manifest().tables();
+        Map<String, String> ids = new HashMap<>(tables == null ? Map.of() : tables.topicIds());
+        job.topics().forEach((name, topic) -> ids.put(name, topic.id()));
+        Set<String> shared = ids.entrySet().stream()
                 .filter(topic -> existing.contains(topic.getKey())
-                        && kafka.identify(topic.getKey())
-                                .id()
-                                .equals(topic.getValue().id()))
+                        && kafka.identify(topic.getKey()).id().equals(topic.getValue()))
                 .map(Map.Entry::getKey)
                 .collect(toSet());
         // The operator may have added partitions since.
