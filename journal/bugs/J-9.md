@@ -10,4 +10,4 @@
 ## What is left
 
 A job that 0.5.0 has migrated can hold two states for such a key, and has sent answers from the second. Only the job's own code could merge them, so no fix exists for a key that has had input since.
-A key without such input could be given its new bytes in a restore. That has not been built.
+A key without such input could be given its new bytes in a restore. That has not been built, and `HostingTest.soDoesItInAJobThatRelease5HasMigrated` is expected to fail.

@@ -144,7 +144,7 @@ class ReshapingTest {
             flow.source("new", Shop.TEXT, Shop.TEXT).sink("added", Shop.TEXT);
             return in;
         });
-        try (Shop shop = new Shop(1, first.within(first.wiring().extendedBy(next)))) {
+        try (Shop shop = new Shop(2, first.within(first.wiring().extendedBy(next)))) {
             List<String> sent = new ArrayList<>();
             shop.ask(true);
             for (int ms = 0; ms < 7_000; ms++) {
@@ -152,7 +152,7 @@ class ReshapingTest {
                 shop.send(shop.kafka(), "new", sent.getLast());
                 shop.scheduler.runFor(Scheduler.MS);
             }
-            shop.restore(shop.awaitSavepoint(), shop.kafka(), Allowances.NONE, next, 1);
+            shop.restore(shop.awaitSavepoint(), shop.kafka(), Allowances.NONE, next, 2);
 
             assertThat(Shop.read(shop.kafka(), "added")).isEqualTo(sent);
         }

@@ -11,6 +11,7 @@ import dev.tidewater.api.graph.JsonUses;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.node.config.Config;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -165,6 +166,14 @@ class HostingTest {
 
         assertThat(ask(load(new Hosting(JobEnvironment.FIXED, true)), "emoji")).isEqualTo("[\"🚚\"]");
         assertThat(ask(load(migratedByRelease5), "emoji")).isEqualTo("[\"\\uD83D\\uDE9A\"]");
+    }
+
+    @Test
+    @KnownBug(id = "J-9", failsWith = "the key under which release 0.1.0 stored the state")
+    void soDoesItInAJobThatRelease5HasMigrated() {
+        assertThat(ask(load(new Hosting(JobEnvironment.FIXED, true, false)), "emoji"))
+                .as("the key under which release 0.1.0 stored the state")
+                .isEqualTo("[\"🚚\"]");
     }
 
     @Test
