@@ -29,7 +29,6 @@ class WholeRunTest {
     }
 
     @Test
-    @KnownBug(id = "whole-1", failsWith = "stirred has")
     void aTablesChangeKeepsItsTimeWhileABrokerIsSlightlyAhead() {
         runCalmly(Event.SLIGHTLY_FAST_CLOCK);
     }
@@ -46,7 +45,6 @@ class WholeRunTest {
 
     /// In this run, a worker's clock falls days behind just after an acceptance has replaced its writer.
     @Test
-    @KnownBug(id = "whole-4", failsWith = "shipped has")
     void aNewWriterWithASlowClockRejectsNoPromptRecord() {
         List<Event> events =
                 List.of(Event.LOSS, Event.UPGRADE, Event.SKIP, Event.LOSS, Event.LOSS_IN_RESIZE, Event.WRONG_CLOCK);

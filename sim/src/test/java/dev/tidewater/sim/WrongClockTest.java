@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Partitioning;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.world.Machine;
-import dev.tidewater.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -152,15 +151,51 @@ class WrongClockTest {
         assertThat(problems).anyMatch(each -> each.contains("the leader")).noneMatch(each -> each.contains("broker"));
     }
 
-    @Test
-    @KnownBug(id = "tide-3", failsWith = "the error of the events' times")
-    void nodesThatAllStartWithAFastClockMoveNoStamp() {
+    @ParameterizedTest
+    @ValueSource(longs = {3_600_000, -3_600_000})
+    void nodesThatAllStartWithOneWrongClockMoveNoStamp(long aheadMs) {
         scene.killAll();
-        skewAllNodes(3_600_000);
+        scene.pass(10);
+        skewAllNodes(aheadMs);
         scene.startAll();
         scene.sendFor(30);
+        List<String> problems = scene.problems();
+        skewAllNodes(0);
+        scene.sendFor(8);
 
-        assertThat(scene.worstErrorMs()).as("the error of the events' times").isLessThan(5_000);
+        assertAllCountedWithin(0);
+        assertThat(problems).anyMatch(each -> each.contains("nothing shows which side is wrong"));
+    }
+
+    /// Until then, the nodes see the same as if they had all started with a wrong clock.
+    @ParameterizedTest
+    @ValueSource(longs = {60_000, -60_000})
+    void aBrokerThatWentWrongUnseenIsCorrectedOnceItIsSetRight(long aheadMs) {
+        scene.killAll();
+        scene.pass(100);
+        setOnlyBrokersClock(aheadMs);
+        scene.startAll();
+        scene.sendFor(30);
+        setOnlyBrokersClock(0);
+        scene.sendFor(8);
+
+        assertAllCountedWithin(100);
+    }
+
+    @Test
+    void aLeaderThatHasJustStartedTakesTheCourseFromTheWorkers() {
+        setOnlyBrokersClock(3_600_000);
+        scene.cluster.coordinators().forEach(Node::kill);
+        scene.startAll();
+        scene.sendFor(20);
+        scene.pass(5);
+
+        assertThat(scene.answered()).isEqualTo(scene.sent());
+        assertThat(scene.worstErrorMs()).isLessThanOrEqualTo(100);
+    }
+
+    private void setOnlyBrokersClock(long aheadMs) {
+        scene.world.brokers().partitions().forEach(partition -> partition.setClock(trueMs -> trueMs + aheadMs));
     }
 
     @Test
@@ -229,7 +264,6 @@ class WrongClockTest {
     }
 
     @Test
-    @KnownBug(id = "clocks-5", failsWith = "the error of the backlog's times")
     void aBacklogCountsAtItsArrivalThoughTheClockWasSetRightBeforeItWasRead() {
         scene.killAll();
         stepBroker(-600_000, 30);
@@ -238,5 +272,19 @@ class WrongClockTest {
 
         assertThat(scene.answered()).isEqualTo(scene.sent());
         assertThat(scene.worstErrorMs()).as("the error of the backlog's times").isLessThan(5_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {80_000, -80_000})
+    void aWrongStretchInTheMiddleOfAnOldBacklogIsCorrected(long aheadMs) {
+        scene.killAll();
+        scene.pass(200);
+        scene.sendFor(3);
+        stepBroker(aheadMs, 30);
+        scene.sendFor(3);
+        scene.pass(300);
+        scene.startAll();
+
+        assertAllCountedWithin(GAP_MS);
     }
 }

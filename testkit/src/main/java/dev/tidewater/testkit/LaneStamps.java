@@ -24,6 +24,9 @@ public final class LaneStamps {
     /// All records before the offset had arrived by the time.
     public record Ruling(long timeMs, long beforeOffset) implements Word {}
 
+    /// The brokers' stamps between the offsets are so much ahead, and those records had arrived by the time.
+    public record Correction(long timeMs, long fromOffset, long beforeOffset, long aheadMs) implements Word {}
+
     /// What matters here of a record.
     public record Entry(
             long offset,
@@ -34,9 +37,14 @@ public final class LaneStamps {
             return isStampedByBroker && stampMs - LONGEST_LEAP_MS <= knownMs;
         }
 
+        /// Whether its word is about the moment at which it was appended.
+        boolean datesItself() {
+            return word != null && !(word instanceof Correction);
+        }
+
         /// How far ahead its word shows the stamping clock to be, or 0 if that is about right.
         long errorMs() {
-            long aheadMs = word == null || !isStampedByBroker ? 0 : stampMs - word.timeMs();
+            long aheadMs = word == null || !datesItself() || !isStampedByBroker ? 0 : stampMs - word.timeMs();
             return Math.abs(aheadMs) > LONGEST_LEAP_MS ? aheadMs : 0;
         }
     }
@@ -65,7 +73,7 @@ public final class LaneStamps {
     /// The timestamp with which the lane's next record is to be given to it, or none if a later record has yet to say.
     public OptionalLong timestampMs(Entry next, SourceLane lane) {
         OptionalLong timeMs = judge(next, lane);
-        if (next.word() != null) {
+        if (next.word() != null && next.datesItself()) {
             isClockWrong = !next.fits(next.word().timeMs()) && (isClockWrong || next.word() instanceof Ruling);
         }
         return timeMs;
@@ -79,7 +87,7 @@ public final class LaneStamps {
         if (lane.rulesForStamps() < Rules.FIFTH || (isSound && !isSlow)) {
             return OptionalLong.of(next.stampMs());
         }
-        Entry settler = next.word() != null
+        Entry settler = next.datesItself()
                 ? next
                 : words.firstAfter(next.offset(), later -> settles(later, next, corrects))
                         .orElse(null);
@@ -87,6 +95,10 @@ public final class LaneStamps {
             return OptionalLong.empty();
         }
         Word word = Objects.requireNonNull(settler.word());
+        if (word instanceof Correction correction) {
+            isClockWrong = true;
+            return OptionalLong.of(Math.min(word.timeMs(), next.stampMs() - correction.aheadMs()));
+        }
         if (corrects && word instanceof Ruling ruled) {
             long errorMs = settler.errorMs();
             long trueMs = next.stampMs() - errorMs;
@@ -95,7 +107,7 @@ public final class LaneStamps {
             isClockWrong = true;
             if ((wasFast || wasSlow) && next.fits(word.timeMs() + errorMs)) {
                 long correctedMs = Math.min(trueMs, word.timeMs());
-                if (wasFast || next.word() != null) {
+                if (wasFast || next.datesItself()) {
                     return OptionalLong.of(correctedMs);
                 }
                 // A later stamp beyond the ruling's own shows that the clock was still right here.
@@ -115,11 +127,17 @@ public final class LaneStamps {
         if (!(word instanceof Ruling ruling)) {
             return OptionalLong.of(0);
         }
-        return next.word() != null ? OptionalLong.of(ruling.timeMs()) : overruled(next, ruling);
+        return next.datesItself() ? OptionalLong.of(ruling.timeMs()) : overruled(next, ruling);
     }
 
     private static boolean settles(Entry later, Entry doubted, boolean corrects) {
         Word word = later.word();
+        if (word instanceof Correction correction) {
+            return corrects
+                    && doubted.isStampedByBroker()
+                    && doubted.offset() >= correction.fromOffset()
+                    && doubted.offset() < correction.beforeOffset();
+        }
         return word instanceof Ruling ruling
                 ? doubted.offset() < ruling.beforeOffset()
                 : word != null && doubted.fits(word.timeMs()) && !(corrects && later.errorMs() < 0);

@@ -302,13 +302,19 @@ public final class Leader {
     private void directSequencer() {
         boolean isSilent = context.layout().spec().resizing() != null
                 && context.board().resize.takeover() == null;
-        if (!context.layout().tableLogs().isEmpty() && context.log().knowsClock() && !isSilent) {
+        if (!context.layout().tableLogs().isEmpty() && knowsTime() && !isSilent) {
             context.board()
                     .tables
                     .lead(
                             context.timekeeper().clock(),
                             Logbook.setBacksMs(context.ledger().state().acceptances()));
         }
+    }
+
+    /// Workers have no vote before the fifth format.
+    private boolean knowsTime() {
+        return context.log().knowsClock()
+                && (context.ledger().state().format() < Formats.FIFTH || context.timekeeper().knowsTime());
     }
 
     private boolean refreshLanes() {

@@ -1,4 +1,5 @@
 package dev.tidewater.core.log;
+import java.util.LongSummaryStatistics;
 
 import dev.tidewater.core.model.Clock;
 import java.util.stream.LongStream;
@@ -74,12 +75,25 @@ public final class AgreedClock implements Clock {
         return startMs == null ? otherwiseMs : startMs + own.nowMs();
     }
 
-    private boolean mayBeOneMachines(long timeMs) {
+    /// Whether too few brokers show a time to rule out that it comes from one machine.
+    public boolean mayBeOneMachines(long timeMs) {
         return brokersAt(timeMs) < 2;
     }
 
-    private long brokersAt(long timeMs) {
+    public long brokersAt(long timeMs) {
         return brokersMs().filter(brokerMs -> agree(brokerMs, timeMs)).count();
+    }
+
+    /// What the clocks that are not outvoted show, any of which may be the right one. Nodes count only where a single
+    /// broker would decide.
+    public LongSummaryStatistics spanMs() {
+        long presentMs = wallMs();
+        LongStream othersMs = mayBeOneMachines(presentMs)
+                ? LongStream.of(presentMs, own.wallMs(), peersMs(presentMs))
+                : LongStream.of(presentMs);
+        return LongStream.concat(othersMs, brokersMs())
+                .filter(timeMs -> agree(timeMs, presentMs))
+                .summaryStatistics();
     }
 
     private long votedMs() {

@@ -62,7 +62,10 @@ public sealed interface CoordinatorMessage {
             boolean nothingLost) {}
 
     /// The answer to a [WorkerMessage.ClockReading].
-    record AgreedTime(long wallMs) implements CoordinatorMessage {}
+    record AgreedTime(long wallMs, @Nullable MendedClock mended) implements CoordinatorMessage {}
+
+    /// A broker's clock was `aheadMs` ahead while the leader could not tell who was right, until about `atMs`.
+    record MendedClock(long aheadMs, long atMs) {}
 
     /// The answer to a heartbeat, from a coordinator that Kafka does not answer. It has no other way to the leader.
     record CutOff(String coordinator) implements CoordinatorMessage {}

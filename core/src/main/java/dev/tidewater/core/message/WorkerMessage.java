@@ -250,7 +250,10 @@ public sealed interface WorkerMessage {
 
     /// What the writer's machine takes the time to be. From the fifth format on, it goes to the leader every second,
     /// and at once with a new doubt.
-    record ClockReading(Writer writer, long wallMs, List<Doubt> doubts) implements WorkerMessage {}
+    ///
+    /// @param agreedMs the time that a leader last told it, as that has run on since, or 0 if none has
+    /// @param steppedBack whether stamps that are in doubt show that a broker's clock has been set back
+    record ClockReading(Writer writer, long wallMs, long agreedMs, boolean steppedBack, List<Doubt> doubts) implements WorkerMessage {}
 
     /// A source's lane waits for a [dev.tidewater.core.wire.Control.Ruling] on records before an offset.
     record Doubt(LaneId lane, long beforeOffset) {}

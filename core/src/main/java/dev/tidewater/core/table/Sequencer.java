@@ -74,7 +74,7 @@ public final class Sequencer {
             expectedEnd = 0;
         }
         try {
-            return advance(reader, mandate.presentMs());
+            return advance(reader, mandate.presentMs(), mandate.spreadMs());
         } catch (LogGapException e) {
             gap = String.valueOf(e.getMessage());
             board.sequencersProblems = List.of("shared tables cannot be kept up, because " + gap);
@@ -82,11 +82,11 @@ public final class Sequencer {
         }
     }
 
-    private boolean advance(TableLogReader tableLog, long presentMs) {
+    private boolean advance(TableLogReader tableLog, long presentMs, long spreadMs) {
         boolean worked = tableLog.advance(_ -> true);
         Appender appender = log.appender(layout.tableLog());
         if (tableLog.atEnd() && tableLog.position() >= expectedEnd && appender.acknowledged() == appender.appended()) {
-            worked |= extend(tableLog, presentMs);
+            worked |= extend(tableLog, presentMs, spreadMs);
         }
         if (clock.nowMs() >= nextProbeMs) {
             nextProbeMs = clock.nowMs() + PROBE_MS;
@@ -110,7 +110,7 @@ public final class Sequencer {
         board.lacks = lacks;
     }
 
-    private boolean extend(TableLogReader tableLog, long presentMs) {
+    private boolean extend(TableLogReader tableLog, long presentMs, long spreadMs) {
         TableState state = tableLog.fold().state();
         if (feeds.isEmpty() || !state.equals(basis)) {
             closeFeeds();
@@ -125,7 +125,7 @@ public final class Sequencer {
         }
         boolean worked = false;
         for (TableFeed feed : feeds) {
-            worked |= feed.advance(state.untilMs(), presentMs);
+            worked |= feed.advance(state.untilMs(), presentMs, spreadMs);
         }
         long untilMs =
                 feeds.stream().mapToLong(TableFeed::completeBeforeMs).min().orElseThrow();

@@ -1,4 +1,5 @@
 package dev.tidewater.core.table;
+import java.util.LongSummaryStatistics;
 
 import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.model.Clock;
@@ -20,9 +21,10 @@ public final class TableBoard {
     /// What a sequencer goes by while its coordinator leads.
     ///
     /// @param leaders the coordinator's own monotonic clock, since no two need start alike
-    /// @param startMs the agreed time, less that clock's
+    /// @param startMs the earliest time that may be the present, less that clock's
+    /// @param spreadMs by how much the present may be later
     /// @param setBacksMs see [TableFold#TableFold]
-    record Mandate(Clock leaders, long startMs, List<Long> setBacksMs) {
+    record Mandate(Clock leaders, long startMs, long spreadMs, List<Long> setBacksMs) {
         long presentMs() {
             return startMs + leaders.nowMs();
         }
@@ -41,7 +43,8 @@ public final class TableBoard {
     private final Map<String, Long> flaws = new TreeMap<>();
 
     public void lead(AgreedClock clock, List<Long> setBacksMs) {
-        mandate = new Mandate(clock, clock.wallMs() - clock.nowMs(), setBacksMs);
+        LongSummaryStatistics spanMs = clock.spanMs();
+        mandate = new Mandate(clock, spanMs.getMin() - clock.nowMs(), spanMs.getMax() - spanMs.getMin(), setBacksMs);
     }
 
     /// What a table lacks, if it waits for the operator.

@@ -101,7 +101,9 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
     }
 
     /// Takes some of the changes that are due by a time, and returns whether it got anywhere.
-    boolean advance(long dueMs, long nowMs) {
+    ///
+    /// @param spreadMs by how much a clock that may be right is ahead of `nowMs`
+    boolean advance(long dueMs, long nowMs, long spreadMs) {
         presentMs = nowMs;
         levelMs = Math.max(levelMs, dueMs - table.effectiveMs(2 * PartitionFeed.LATENESS_MS));
         counted = PartitionCount.of(log, topic(), presentMs);
@@ -119,7 +121,7 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
         if (isLoading) {
             return load();
         }
-        return isSweepDue ? sweep() : follow(dueMs);
+        return isSweepDue ? sweep() : follow(dueMs, spreadMs);
     }
 
     private boolean mend(Lack found) {
@@ -181,7 +183,7 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
         return true;
     }
 
-    private boolean follow(long dueMs) {
+    private boolean follow(long dueMs, long spreadMs) {
         while (partitions.size() < counted.count()) {
             int index = partitions.size();
             TableProgress.Place place = index < places.size() ? places.get(index) : TableProgress.Place.START;
@@ -189,7 +191,7 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
             partitions.getLast().probe(presentMs);
             overtakers.add(new Overtakers(table, partitions.getLast()));
         }
-        partitions.forEach(partition -> partition.review(presentMs));
+        partitions.forEach(partition -> partition.review(presentMs + spreadMs));
         int count = 0;
         while (count < TopicScan.SLICE_RECORDS && takeNext(dueMs)) {
             count++;

@@ -78,6 +78,17 @@ public sealed interface Control {
         private static final int KIND = 11;
     }
 
+    /// A writer says that the broker's stamps from one offset up to another are `aheadMs` ahead, and that those records
+    /// were in the lane by `timeMs`. It needs format 6.
+    record Correction(long timeMs, long fromOffset, long beforeOffset, long aheadMs) implements Control {
+        private static final int KIND = 21;
+
+        /// The same for a lane that adds so much to its offsets.
+        public Correction shifted(long by) {
+            return new Correction(timeMs, fromOffset + by, beforeOffset + by, aheadMs);
+        }
+    }
+
     /// Whether a lane's record is one of these, and not input.
     static boolean isIn(LogRecord record) {
         return record.key().isNull() && record.header(Tick.HEADER_BYTES) != null;
@@ -134,6 +145,13 @@ public sealed interface Control {
                 out.putVarint(timeMs);
                 out.putVarint(beforeOffset);
             }
+            case Correction(long timeMs, long fromOffset, long beforeOffset, long aheadMs) -> {
+                out.putByte(Correction.KIND);
+                out.putVarint(timeMs);
+                out.putVarint(fromOffset);
+                out.putVarint(beforeOffset);
+                out.putVarint(timeMs + aheadMs);
+            }
             case Frontier(long timeMs) -> {
                 out.putByte(Frontier.KIND);
                 out.putVarint(timeMs);
@@ -179,6 +197,7 @@ public sealed interface Control {
             case Proceed.KIND -> new Proceed();
             case Confirmation.KIND -> new Confirmation(timeMs);
             case Ruling.KIND -> new Ruling(timeMs, in.getVarint());
+            case Correction.KIND -> new Correction(timeMs, in.getVarint(), in.getVarint(), in.getVarint() - timeMs);
             case Handoff.KIND -> {
                 int generation = (int) in.getVarint();
                 yield new Handoff(BinSet.parse(new String(in.getSized(none).toArray(), UTF_8)), generation, timeMs);

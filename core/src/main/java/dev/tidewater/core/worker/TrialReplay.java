@@ -23,7 +23,6 @@ import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.savepoint.LaneEnd;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.StateBackend;
-import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.worker.holding.Holding;
 import java.util.Comparator;
 import java.util.List;
@@ -48,9 +47,6 @@ public final class TrialReplay implements AutoCloseable {
     private final CheckpointId endId;
     private @Nullable CompletableFuture<LaneEnd> end;
 
-    /// Whether it has met a record whose stamp nothing has confirmed, and which the job has therefore not got past.
-    private boolean asksAboutStamp;
-
     /// @param state of the writer with the log's producer id. Only [#savedEnd] needs a store that takes files.
     public TrialReplay(
             Log log,
@@ -68,12 +64,7 @@ public final class TrialReplay implements AutoCloseable {
         this.state = state;
         endId = new CheckpointId(log.producerId(), 1);
         sent = new SentOutput(log, stage, lane, ledger);
-        Log sandbox = new SandboxLog(log, layout.ledger(lane), (partition, record) -> {
-            sent.compare(partition, record);
-            asksAboutStamp |= partition.equals(stage.partition(lane.index()))
-                    && Control.isIn(record)
-                    && !record.value().isNull();
-        });
+        Log sandbox = new SandboxLog(log, layout.ledger(lane), sent::compare);
         Writer writer = new Writer(log.producerId(), "trial", 0);
         long term = LedgerRecord.NO_TERM;
         Stream.of(
@@ -127,7 +118,7 @@ public final class TrialReplay implements AutoCloseable {
 
     /// Null until every bin has reached the lane's end, and has been written to the store as it is there.
     public @Nullable LaneEnd savedEnd() {
-        if (asksAboutStamp || awaitsUnsettledTables()) {
+        if (worker.hasMetUnsettledStamp() || awaitsUnsettledTables()) {
             return LaneEnd.UNREACHED;
         }
         List<Holding> holdings = worker.holdings()

@@ -244,6 +244,11 @@ public final class Worker implements AutoCloseable {
         return worked;
     }
 
+    /// Whether it has met a record whose stamp nothing in its lane had settled.
+    boolean hasMetUnsettledStamp() {
+        return context.time().hasDoubted();
+    }
+
     private boolean hasFifthFormat() {
         return lanes.stream().anyMatch(lane -> lane.format() >= Formats.FIFTH);
     }

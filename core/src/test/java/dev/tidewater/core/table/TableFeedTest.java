@@ -235,7 +235,7 @@ class TableFeedTest {
     private void run(long forMs) {
         for (long untilMs = nowMs + forMs; nowMs < untilMs; nowMs += 100) {
             feed.probe(nowMs);
-            var _ = feed.advance(state.untilMs(), nowMs);
+            var _ = feed.advance(state.untilMs(), nowMs, 0);
             long completeMs = feed.completeBeforeMs();
             if (completeMs > state.untilMs()) {
                 Rows rows = feed.takeDraft().rows();

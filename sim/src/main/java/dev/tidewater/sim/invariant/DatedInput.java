@@ -57,6 +57,8 @@ final class DatedInput {
         LaneStamps.Word word = switch (stored.payload().control(signer, lane)) {
             case Control.Confirmation said -> new LaneStamps.Confirmation(said.timeMs());
             case Control.Ruling said -> new LaneStamps.Ruling(said.timeMs(), said.beforeOffset());
+            case Control.Correction(long timeMs, long from, long before, long aheadMs) ->
+                new LaneStamps.Correction(timeMs, from, before, aheadMs);
             case null, default -> null;
         };
         return new LaneStamps.Entry(stored.offset(), stored.timestampMs(), stored.isStampedByBroker(), word);

@@ -33,6 +33,8 @@ record Marks(LaneId lane, Signer signer) {
             case Control.Frontier frontier -> new Signal.Frontier(frontier.timeMs());
             case Control.Await _ -> new Signal.Await();
             case Control.Proceed _ -> new Signal.Proceed();
+            case Control.Correction(long timeMs, long from, long before, long aheadMs) ->
+                new LaneStamps.Correction(timeMs, from, before, aheadMs);
             case null, default ->
                 origin == null || origin.timeMs() == 0 ? Signal.NONE : new Signal.Dated(origin.timeMs());
         };

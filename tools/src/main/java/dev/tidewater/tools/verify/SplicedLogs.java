@@ -108,6 +108,9 @@ final class SplicedLogs implements Logs {
             if (control instanceof Control.Ruling(long timeMs, long beforeOffset)) {
                 return standIn(record, new Control.Ruling(timeMs, beforeOffset + shift));
             }
+            if (control instanceof Control.Correction correction) {
+                return standIn(record, correction.shifted(shift));
+            }
             if (control == null
                     ? isOwn(record.key(), origin, isFormers)
                     : !(isFormers && control instanceof Control.Handoff)) {

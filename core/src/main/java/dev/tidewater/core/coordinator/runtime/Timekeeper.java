@@ -1,4 +1,5 @@
 package dev.tidewater.core.coordinator.runtime;
+import java.util.List;
 
 import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.log.Appender;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /// The leader's part in keeping time. It gives the workers their vote in its [AgreedClock], tells them the outcome,
 /// rules on the stamps that they cannot confirm, and names the clocks that are outvoted.
+///
+/// All nodes and one broker may share a machine, so a majority proves little. While nothing shows which of two times
+/// is right, it tells none and rules on nothing. The clock that is then set right was the wrong one.
 public final class Timekeeper {
     /// A worker that has sent no reading for this long has no vote.
     private static final long READING_LIFE_MS = 5_000;
@@ -29,11 +33,20 @@ public final class Timekeeper {
 
     private static final long PROBE_MS = 1_000;
 
+    /// For so long after a broker's clock was seen to be set right, no ruling gets ahead of the writers' corrections.
+    private static final long CORRECTING_MS = 1_000;
+
     private record Reading(long wallMs, long heardMs) {
         long at(long nowMs) {
             return wallMs + nowMs - heardMs;
         }
     }
+
+    /// A time for which it has not been sure.
+    ///
+    /// @param brokersMs by their ids, what the brokers' clocks first showed in it, less the monotonic clock
+    /// @param probed for each lane, how many appends are acknowledged once its broker has voted
+    private record Dispute(long sinceMs, Map<Integer, Long> brokersMs, Map<LaneId, Long> probed) {}
 
     private final Layout layout;
     private final Signer signer;
@@ -47,6 +60,13 @@ public final class Timekeeper {
     private long countedMs;
     private final Every probes = new Every(PROBE_MS);
     private @Nullable Long contestedSinceMs;
+
+    /// The time that a leader last told, less the monotonic clock.
+    private @Nullable Long courseMs;
+
+    private boolean hasTold;
+    private @Nullable Dispute dispute;
+    private CoordinatorMessage.@Nullable MendedClock mended;
 
     public Timekeeper(Layout layout, Log log, Outbox outbox, Clock own, AgreedClock.Peers workers) {
         this.layout = layout;
@@ -64,7 +84,16 @@ public final class Timekeeper {
 
     /// All that a standby does with a reading.
     public void countVote(WorkerMessage.ClockReading reading) {
+        hasTold = false;
+        dispute = null;
+        count(reading);
+    }
+
+    private void count(WorkerMessage.ClockReading reading) {
         long nowMs = own.nowMs();
+        if (!hasTold && reading.agreedMs() != 0) {
+            courseMs = reading.agreedMs() - nowMs;
+        }
         readings.put(reading.writer().worker(), new Reading(reading.wallMs(), nowMs));
         if (++uncounted * COUNTS_PER_ROUND >= readings.size()
                 || nowMs - countedMs > READING_LIFE_MS / COUNTS_PER_ROUND) {
@@ -87,10 +116,46 @@ public final class Timekeeper {
         return AgreedClock.agree(laterMs, presentMs) && !AgreedClock.agree(earlierMs, presentMs) ? laterMs : earlierMs;
     }
 
-    /// Whether it knows the time well enough to tell it. After a step of all clocks, the workers' readings come one by
-    /// one. And if several workers lose against this machine and one broker, only other brokers can say who is
-    /// right.
-    private boolean isSure() {
+    /// Whether the agreed time may date records for good.
+    public boolean knowsTime() {
+        long presentMs = agreed.wallMs();
+        return (hasTold && dispute == null && isOnCourse(presentMs)) || !agreed.mayBeOneMachines(presentMs);
+    }
+
+    private boolean isOnCourse(long timeMs) {
+        return courseMs != null && AgreedClock.agree(timeMs, courseMs + own.nowMs());
+    }
+
+    /// Whether more than one machine's clock speaks for a time.
+    private boolean isProven(long presentMs, boolean hasBrokerSteppedBack) {
+        long heard = agreed.brokersMs().count();
+        if (heard == 0 || !agreed.mayBeOneMachines(presentMs)) {
+            return true;
+        }
+        if (agreed.brokersAt(presentMs) == 0) {
+            return isOnCourse(presentMs)
+                    || (hasBrokerSteppedBack
+                            && agreed.brokersMs().allMatch(brokerMs -> brokerMs < presentMs));
+        }
+        if (!agreed.brokersMs().allMatch(agreed::mayBeOneMachines)) {
+            return false;
+        }
+        if (courseMs == null) {
+            return !agreed.isContested() || haveBrokersVoted();
+        }
+        return isOnCourse(presentMs) || (agreed.brokersAt(courseMs + own.nowMs()) == 0 && haveBrokersVoted());
+    }
+
+    private boolean haveBrokersVoted() {
+        return dispute != null
+                && (own.nowMs() - dispute.sinceMs() > READING_LIFE_MS
+                        || dispute.probed().entrySet().stream()
+                                .allMatch(each -> appenderOf(each.getKey()).acknowledged() >= each.getValue()));
+    }
+
+    /// After a step of all clocks, the workers' readings come one by one. And if several workers lose against this
+    /// machine and one broker, only other brokers can say who is right.
+    private boolean haveWorkersYielded() {
         if (!agreed.isContested()) {
             contestedSinceMs = null;
             return true;
@@ -108,30 +173,63 @@ public final class Timekeeper {
 
     /// Has each broker that leads a source's lane stamp a record, and so vote.
     private void probe() {
-        if (probes.isDue(own.nowMs())) {
-            layout.lanes().stream()
-                    .filter(lane -> layout.goesByStamps(layout.stage(lane.stage())))
-                    .forEach(lane -> append(new Control.Tick(), lane));
+        long nowMs = own.nowMs();
+        List<LaneId> lanes = layout.lanes().stream()
+                .filter(lane -> layout.goesByStamps(layout.stage(lane.stage())))
+                .toList();
+        if (probes.isDue(nowMs) || dispute == null) {
+            lanes.forEach(lane -> append(new Control.Tick(), lane));
         }
+        Dispute open = dispute != null ? dispute : new Dispute(nowMs, new TreeMap<>(), new TreeMap<>());
+        dispute = open;
+        lanes.forEach(lane -> open.probed().putIfAbsent(lane, appenderOf(lane).appended()));
+        log.clockOffsetsMs().forEach((id, offsetMs) -> open.brokersMs().putIfAbsent(id, own.wallMs() + offsetMs - nowMs));
+    }
+
+    private void noteMendedClock(Dispute ended, long presentMs) {
+        log.clockOffsetsMs().forEach((id, offsetMs) -> {
+            long brokerMs = own.wallMs() + offsetMs;
+            Long startMs = ended.brokersMs().get(id);
+            if (startMs != null
+                    && AgreedClock.agree(brokerMs, presentMs)
+                    && !AgreedClock.agree(brokerMs, startMs + own.nowMs())) {
+                mended = new CoordinatorMessage.MendedClock(startMs + own.nowMs() - brokerMs, presentMs);
+            }
+        });
+    }
+
+    private Appender appenderOf(LaneId lane) {
+        return log.appender(layout.stage(lane.stage()).partition(lane.index()));
     }
 
     private void append(Control control, LaneId lane) {
-        Appender appender = log.appender(layout.stage(lane.stage()).partition(lane.index()));
+        Appender appender = appenderOf(lane);
         if (appender.appended() - appender.acknowledged() < MAX_UNACKNOWLEDGED) {
             control.appendTo(appender, signer, lane);
         }
     }
 
     public void onReading(WorkerMessage.ClockReading reading) {
-        countVote(reading);
-        if (!isSure()) {
+        count(reading);
+        long presentMs = agreed.wallMs();
+        if (!haveWorkersYielded() || !isProven(presentMs, reading.steppedBack())) {
             probe();
             return;
         }
-        long presentMs = agreed.wallMs();
-        outbox.send(reading.writer().id(), new CoordinatorMessage.AgreedTime(presentMs));
-        for (WorkerMessage.Doubt doubt : reading.doubts()) {
-            append(new Control.Ruling(presentMs, doubt.beforeOffset()), doubt.lane());
+        if (dispute != null) {
+            // A step of all clocks mends none.
+            if (courseMs == null || isOnCourse(presentMs)) {
+                noteMendedClock(dispute, presentMs);
+            }
+            dispute = null;
+        }
+        hasTold = true;
+        courseMs = presentMs - own.nowMs();
+        outbox.send(reading.writer().id(), new CoordinatorMessage.AgreedTime(presentMs, mended));
+        if (mended == null || Math.abs(presentMs - mended.atMs()) >= CORRECTING_MS) {
+            for (WorkerMessage.Doubt doubt : reading.doubts()) {
+                append(new Control.Ruling(presentMs, doubt.beforeOffset()), doubt.lane());
+            }
         }
     }
 
@@ -140,12 +238,15 @@ public final class Timekeeper {
         Map<String, Long> timesMs = new TreeMap<>(Map.of("the leader", own.wallMs()));
         log.clockOffsetsMs().forEach((id, offsetMs) -> timesMs.put("broker " + id, own.wallMs() + offsetMs));
         readings.forEach((worker, reading) -> timesMs.put(worker, reading.at(own.nowMs())));
+        String advice = dispute == null
+                ? "set it right"
+                : "nothing shows which side is wrong, so input may wait until you set that side right";
         return timesMs.entrySet().stream()
                 .filter(each -> !AgreedClock.agree(each.getValue(), presentMs))
-                .map(each -> "the clock of %s is %d s %s the other clocks; set it right"
+                .map(each -> "the clock of %s is %d s %s the other clocks; %s"
                         .formatted(
                                 each.getKey(),
                                 Math.round(Math.abs(each.getValue() - presentMs) / 1000.0),
-                                each.getValue() > presentMs ? "ahead of" : "behind"));
+                                each.getValue() > presentMs ? "ahead of" : "behind", advice));
     }
 }

@@ -1,4 +1,5 @@
 package dev.tidewater.core.worker.context;
+import org.jspecify.annotations.Nullable;
 
 import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.log.Log;
@@ -16,11 +17,17 @@ import java.util.function.BooleanSupplier;
 public final class WriterTime {
     private static final long READING_INTERVAL_MS = 1_000;
 
+    /// Bridges and stamps in doubt wait for the first answer.
+    private static final long FIRST_READINGS_INTERVAL_MS = 100;
+
     private final Writer writer;
     private final Clock own;
     private final AgreedClock.Peers leader = new AgreedClock.Peers();
     private final AgreedClock agreed;
     private final List<WorkerMessage.Doubt> doubts = new ArrayList<>();
+    private CoordinatorMessage.@Nullable AgreedTime told;
+    private boolean hasDoubted;
+    private boolean hasSeenStepBack;
     private long sentMs = Long.MIN_VALUE / 2;
 
     public WriterTime(Writer writer, Clock own, Log log) {
@@ -33,15 +40,41 @@ public final class WriterTime {
         return agreed.wallMs();
     }
 
-    /// The time that a writer may confirm. It is not the present if the leader has told of an earlier one.
+    /// Whether the present may date records for good. This machine may run a broker too, so that takes the leader's
+    /// word or a second broker's.
+    public boolean isKnown() {
+        long presentMs = presentMs();
+        return AgreedClock.agree(presentMs, agreed.peersMs(0)) || !agreed.mayBeOneMachines(presentMs);
+    }
+
+    /// The time that a writer may confirm, or 0 if there is none yet. It is not the present if the leader has told of
+    /// an earlier one.
     public long vouchedMs() {
         long presentMs = presentMs();
-        long leadersMs = agreed.peersMs(presentMs);
+        long leadersMs = agreed.peersMs(told != null || isKnown() ? presentMs : 0);
         return AgreedClock.agree(presentMs, leadersMs) ? presentMs : Math.min(presentMs, leadersMs);
     }
 
     public void heed(CoordinatorMessage.AgreedTime time) {
+        told = time;
         leader.onTold(time.wallMs(), own.nowMs());
+    }
+
+    public CoordinatorMessage.@Nullable MendedClock mendedClock() {
+        return told == null ? null : told.mended();
+    }
+
+    /// A lane holds nothing that settles one of its stamps.
+    ///
+    /// @param hasStepBack whether its stamps show that a broker's clock has been set back. A leader that has just
+    ///     started may need to hear that before it tells the time.
+    public void onDoubt(boolean hasStepBack) {
+        hasDoubted = true;
+        hasSeenStepBack |= hasStepBack;
+    }
+
+    public boolean hasDoubted() {
+        return hasDoubted;
     }
 
     public void askForRuling(LaneId lane, long beforeOffset) {
@@ -52,11 +85,13 @@ public final class WriterTime {
     ///
     /// @param isUnderstood whether the job's format has readings
     public void report(Link link, long nowMs, BooleanSupplier isUnderstood) {
-        if (!doubts.isEmpty() || nowMs - sentMs >= READING_INTERVAL_MS) {
+        long intervalMs = told == null ? FIRST_READINGS_INTERVAL_MS : READING_INTERVAL_MS;
+        if (!doubts.isEmpty() || nowMs - sentMs >= intervalMs) {
             if (isUnderstood.getAsBoolean()) {
-                link.sendToAll(new WorkerMessage.ClockReading(writer, own.wallMs(), List.copyOf(doubts)));
+                link.sendToAll(new WorkerMessage.ClockReading(writer, own.wallMs(), agreed.peersMs(0), hasSeenStepBack, List.copyOf(doubts)));
             }
             doubts.clear();
+            hasSeenStepBack = false;
             sentMs = nowMs;
         }
     }

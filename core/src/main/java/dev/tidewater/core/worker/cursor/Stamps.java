@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 ///
 /// From the sixth rules on, a stamp far behind the lane's largest is in doubt too. A ruling's own stamp shows how wrong
 /// the broker's clock is, and that error is taken off the stamps that it settles. The distrust then begins with the
-/// first of those, since a whole backlog may lie before the ruling.
+/// first of those, since a whole backlog may lie before the ruling. If the clock has been set right before any ruling
+/// could measure it, a [Control.Correction] names the error.
 ///
 /// If a lane has leapt all the same, an operator can put a [Rollback.Ceiling] on its records, which overrides all that.
 final class Stamps implements AutoCloseable {
@@ -57,6 +58,7 @@ final class Stamps implements AutoCloseable {
     private final Deque<Settler> settlers = new ArrayDeque<>();
 
     private final Backlog backlog = new Backlog();
+    private final ClockSteps steps = new ClockSteps();
 
     /// The last record that was in doubt, with its time. Applying it moves the lane's time, and may have to be resumed.
     private long datedOffset = -1;
@@ -66,6 +68,8 @@ final class Stamps implements AutoCloseable {
     private boolean wasLastOld;
     private boolean hasSearched;
     private long confirmedOffset = -1;
+    private long tickedAt = Offsets.BEFORE_ALL;
+    private long correctedBefore;
     private long askedBefore = Offsets.BEFORE_ALL;
     private long askedMs = Long.MIN_VALUE / 2;
 
@@ -165,13 +169,19 @@ final class Stamps implements AutoCloseable {
     }
 
     private long timeOf(LogRecord record, long largestMs, boolean corrects) {
-        Settler own = settlerIn(record);
-        Settler settler = own != null ? own : settlerOf(record, corrects);
+        Settler own = settlerIn(record) instanceof Settler said && !(said.control() instanceof Control.Correction)
+                ? said
+                : null;
+        Settler settler = own != null ? own : settlerOf(record, largestMs, corrects);
         if (settler == null) {
             return UNKNOWN;
         }
         if (settler.control() instanceof Control.Confirmation(long timeMs)) {
             return isBorneOut(record, timeMs) ? record.timestampMs() : 0;
+        }
+        if (settler.control() instanceof Control.Correction correction) {
+            areDistrusted = true;
+            return Math.min(record.timestampMs() - correction.aheadMs(), correction.timeMs());
         }
         Control.Ruling ruling = (Control.Ruling) settler.control();
         long timeMs;
@@ -220,6 +230,8 @@ final class Stamps implements AutoCloseable {
                         record.offset(),
                         new Control.Ruling(timeMs, record.offset() < 0 ? before + Splice.SHIFT : before),
                         errorMs(record, timeMs));
+            case Control.Correction said ->
+                new Settler(record.offset(), said.shifted(record.offset() < 0 ? Splice.SHIFT : 0), 0);
             default -> null;
         };
     }
@@ -230,7 +242,7 @@ final class Stamps implements AutoCloseable {
                 : record.timestampMs() - timeMs;
     }
 
-    private @Nullable Settler settlerOf(LogRecord record, boolean corrects) {
+    private @Nullable Settler settlerOf(LogRecord record, long largestMs, boolean corrects) {
         settlers.removeIf(settler -> settler.offset() <= record.offset());
         for (Settler settler : settlers) {
             if (settles(settler, record, corrects)) {
@@ -238,9 +250,11 @@ final class Stamps implements AutoCloseable {
             }
         }
         backlog.beginAt(record);
+        steps.beginAt(record, largestMs);
         for (LogRecord later; (later = forSettlers.peekAfter(record.offset())) != null; ) {
             Settler settler = settlerIn(later);
             backlog.add(later);
+            steps.add(later);
             forSettlers.advance();
             if (settler != null) {
                 settlers.add(settler);
@@ -260,6 +274,8 @@ final class Stamps implements AutoCloseable {
             case Control.Confirmation(long timeMs) ->
                 isBorneOut(record, timeMs) && !(corrects && settler.errorMs() < 0);
             case Control.Ruling ruling -> record.offset() < ruling.beforeOffset();
+            case Control.Correction(long _, long from, long before, long _) ->
+                corrects && record.isStampedByBroker() && from <= record.offset() && record.offset() < before;
             default -> false;
         };
     }
@@ -271,13 +287,47 @@ final class Stamps implements AutoCloseable {
             return;
         }
         long vouchedMs = context.time().vouchedMs();
+        context.time().onDoubt(steps.hasStepBack());
+        if (vouchedMs == 0) {
+            return;
+        }
+        if (corrects && !isBrokerBehind && steps.mayEndWrong(vouchedMs, context.time().mendedClock())) {
+            if (!hasFreshStamp(record)) {
+                return;
+            }
+            isBrokerBehind = steps.lastMs() < vouchedMs;
+        } else if (corrects && AgreedClock.agree(steps.lastMs(), vouchedMs)) {
+            appendCorrections();
+        }
         long timeMs = corrects ? backlog.believedThroughMs(vouchedMs) : vouchedMs;
         if (isBorneOut(record, timeMs) && !isBrokerBehind) {
             confirmedOffset = record.offset();
-            new Control.Confirmation(timeMs).appendTo(context.log().appender(partition), context.signer(), lane);
+            append(new Control.Confirmation(timeMs));
         } else if (record.offset() >= askedBefore || mayAskAgain()) {
             askForRuling(forSettlers.position());
         }
+    }
+
+    /// Whether a stamp has come that shows the broker's clock as it is now. It sees to it that one will.
+    private boolean hasFreshStamp(LogRecord doubted) {
+        if (doubted.offset() >= tickedAt) {
+            tickedAt = forSettlers.position();
+            append(new Control.Tick());
+        }
+        return forSettlers.position() > tickedAt;
+    }
+
+    private void appendCorrections() {
+        for (Control.Correction correction : steps.corrections(context.time().mendedClock())) {
+            if (correction.fromOffset() >= correctedBefore) {
+                correctedBefore = correction.beforeOffset();
+                append(correction);
+            }
+        }
+    }
+
+    private void append(Control control) {
+        control.appendTo(context.log().appender(partition), context.signer(), lane);
     }
 
     private boolean mayAskAgain() {

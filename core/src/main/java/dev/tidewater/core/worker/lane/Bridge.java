@@ -233,10 +233,11 @@ final class Bridge implements AutoCloseable {
                 : Bridging.of(graph, context.layout().stage(lane.stage()).topic());
     }
 
-    /// The ferry dates records by the brokers' clock, which only an append shows. Returns whether it is known.
+    /// The ferry dates records by the brokers' clock, which only an append shows. Returns whether it is known, and
+    /// borne out if the job's format has the leader tell the time.
     private boolean learnsClock() {
         if (context.log().knowsClock()) {
-            return true;
+            return ledger.format() < Formats.FIFTH || context.time().isKnown();
         }
         if (clockAsked == null || clockAsked.hasPassed()) {
             record(Progress.NONE);
