@@ -1,4 +1,5 @@
 package dev.tidewater.api;
+import dev.tidewater.api.graph.Leap;
 
 import dev.tidewater.api.ExpiringCells.Cell;
 import dev.tidewater.api.graph.ExpiringStates;
@@ -83,6 +84,23 @@ final class Expiring<K, I, O> implements KeyedFunction<K, I, O>, OwnTimers, Expi
     @Override
     public boolean emitsOnTimers() {
         return OwnTimers.hasOnTimer(function);
+    }
+
+    @Override
+    public long timerWithout(Leap leap, long timeMs, long tag) {
+        if (isOwnTimer(tag)) {
+            return leap.dueMs(timeMs);
+        }
+        return function instanceof OwnTimers own ? own.timerWithout(leap, timeMs, tag) : timeMs;
+    }
+
+    @Override
+    public byte[] valueWithout(Leap leap, String state, byte[] entry, byte[] value) {
+        ExpiringCells cells = cellsByName.get(state);
+        if (cells == null) {
+            return function instanceof OwnTimers own ? own.valueWithout(leap, state, entry, value) : value;
+        }
+        return Leap.changed(cells.stored().codec(), value, cell -> new Cell(leap.endMs(cell.expiresMs(), cells.lifeMs()), cell.ticket(), cell.value()));
     }
 
     @Override

@@ -1,4 +1,5 @@
 package dev.tidewater.api;
+import dev.tidewater.api.graph.Leap;
 
 import static java.util.Objects.requireNonNull;
 
@@ -105,6 +106,15 @@ final class FixedWindowing<K, V, A>
     @Override
     public void onEvent(V value, Context<K, Windowed<A>> context) {
         add(value, context.timeMs(), new InState(context));
+    }
+
+    /// A window that has begun closes no sooner than one that is opened now.
+    @Override
+    public long timerWithout(Leap leap, long timeMs, long startMs) {
+        long dueMs = leap.dueMs(timeMs);
+        return startMs > leap.presentMs() || dueMs < leap.presentMs()
+                ? dueMs
+                : Math.clamp(closingMs(startMs, leap.presentMs()), dueMs, timeMs);
     }
 
     @Override

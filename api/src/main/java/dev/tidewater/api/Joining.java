@@ -1,4 +1,5 @@
 package dev.tidewater.api;
+import dev.tidewater.api.graph.Leap;
 
 import dev.tidewater.api.graph.OwnTimers;
 import dev.tidewater.api.graph.Rules;
@@ -58,6 +59,11 @@ final class Joining<K, L, R> implements KeyedFunction<K, Either<L, R>, Joined<L,
         if (withinMs != FOR_EVER) {
             context.setTimer(context.timeMs() + withinMs, tag);
         }
+    }
+
+    @Override
+    public long timerWithout(Leap leap, long timeMs, long tag) {
+        return leap.endMs(timeMs, withinMs);
     }
 
     @Override

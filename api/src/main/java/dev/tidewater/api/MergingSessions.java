@@ -1,4 +1,5 @@
 package dev.tidewater.api;
+import dev.tidewater.api.graph.Leap;
 
 import dev.tidewater.api.graph.OwnTimers;
 import dev.tidewater.api.graph.Settled;
@@ -108,6 +109,13 @@ final class MergingSessions<K, V, A> implements KeyedFunction<K, V, Either<Revis
             }
         }
         return joined;
+    }
+
+    @Override
+    public byte[] valueWithout(Leap leap, String state, byte[] entry, byte[] value) {
+        return byStart.isEntry(entry)
+                ? Leap.changed(byStart.stored().codec(), value, session -> new Session<>(session.endMs, leap.endMs(session.closingMs, gapMs), session.isSent, session.total))
+                : value;
     }
 
     @Override

@@ -1,4 +1,5 @@
 package dev.tidewater.api;
+import dev.tidewater.api.graph.Leap;
 
 import dev.tidewater.api.graph.OwnTimers;
 import dev.tidewater.api.graph.Settled;
@@ -40,6 +41,11 @@ final class Ordering<K, V> implements KeyedFunction<K, V, Ordering.Sorted<V>>, S
         } else {
             context.emit(new Sorted<>(ownMs == dueMs, value));
         }
+    }
+
+    @Override
+    public long timerWithout(Leap leap, long timeMs, long tag) {
+        return leap.endMs(timeMs, delayMs);
     }
 
     @Override

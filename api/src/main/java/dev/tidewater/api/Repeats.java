@@ -1,4 +1,5 @@
 package dev.tidewater.api;
+import dev.tidewater.api.graph.Leap;
 
 import static java.util.Objects.requireNonNull;
 
@@ -45,6 +46,11 @@ final class Repeats<K, V, I> implements KeyedFunction<K, V, V>, OwnTimers {
     @Override
     public boolean emitsOnTimers() {
         return false;
+    }
+
+    @Override
+    public byte[] valueWithout(Leap leap, String state, byte[] entry, byte[] value) {
+        return state.equals(passedMs.name()) ? Leap.changed(passedMs.codec(), value, leap::pastMs) : value;
     }
 
     @Override

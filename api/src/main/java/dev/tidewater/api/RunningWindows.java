@@ -1,4 +1,5 @@
 package dev.tidewater.api;
+import dev.tidewater.api.graph.Leap;
 
 import dev.tidewater.api.graph.FixedWindows;
 import dev.tidewater.api.graph.OwnTimers;
@@ -48,6 +49,17 @@ final class RunningWindows<K, V, A> implements KeyedFunction<K, V, Either<Window
         } else {
             context.emit(new Either.Right<>(value));
         }
+    }
+
+    @Override
+    public long timerWithout(Leap leap, long timeMs, long startMs) {
+        return windowing.timerWithout(leap, timeMs, startMs);
+    }
+
+    @Override
+    public byte[] valueWithout(Leap leap, String state, byte[] entry, byte[] value) {
+        long startMs = Codecs.decode(totals.keyCodec(), entry);
+        return Leap.changed(totals.codec(), value, kept -> new KeptTotal<>(timerWithout(leap, kept.closingMs(), startMs), kept.isSent(), kept.total()));
     }
 
     @Override

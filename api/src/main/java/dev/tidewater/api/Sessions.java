@@ -1,4 +1,5 @@
 package dev.tidewater.api;
+import dev.tidewater.api.graph.Leap;
 
 import dev.tidewater.api.graph.OwnTimers;
 import dev.tidewater.api.graph.Rules;
@@ -80,6 +81,15 @@ final class Sessions<K, V, A> implements KeyedFunction<K, V, Windowed<A>>, Settl
     }
 
     /// After a change of the gap, a timer may be left from a session that has ended.
+    @Override
+    public byte[] valueWithout(Leap leap, String state, byte[] entry, byte[] value) {
+        return Leap.changed(open.codec(), value, session -> {
+            long endMs = leap.endMs(session.endMs, session.gapMs);
+            long startMs = Math.min(leap.pastMs(session.startMs), endMs - session.gapMs);
+            return new Session<>(startMs, endMs, session.gapMs, session.total);
+        });
+    }
+
     @Override
     public void onTimer(long tag, Context<K, Windowed<A>> context) {
         Session<A> session = context.get(open);

@@ -1,4 +1,5 @@
 package dev.tidewater.api;
+import dev.tidewater.api.graph.Leap;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -77,6 +78,11 @@ final class WindowJoining<K, L, R>
     @Override
     public boolean emitsOnTimers() {
         return false;
+    }
+
+    @Override
+    public long timerWithout(Leap leap, long timeMs, long tag) {
+        return leap.endMs(timeMs, windows.sizeMs + graceMs);
     }
 
     @Override

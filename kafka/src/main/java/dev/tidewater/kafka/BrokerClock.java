@@ -1,4 +1,7 @@
 package dev.tidewater.kafka;
+import dev.tidewater.core.log.AgreedClock;
+import java.util.stream.LongStream;
+import java.util.Collection;
 
 import java.util.HashMap;
 import java.util.Map;
@@ -63,6 +66,13 @@ final class BrokerClock {
     long offsetMs() {
         noteStep();
         return offsetMs;
+    }
+
+    /// The median of the brokers' times. This machine's clock only breaks a tie.
+    long presentMs() {
+        Collection<Long> heard = offsetsMs().values();
+        LongStream own = heard.size() % 2 == 0 ? LongStream.of(0) : LongStream.empty();
+        return wallMs.getAsLong() + AgreedClock.median(LongStream.concat(own, heard.stream().mapToLong(Long::longValue)));
     }
 
     /// By the brokers' ids.

@@ -1,4 +1,5 @@
 package dev.tidewater.kafka;
+import java.util.function.LongSupplier;
 
 import dev.tidewater.core.log.Landmark;
 import java.nio.ByteBuffer;
@@ -26,6 +27,7 @@ final class Continuity {
 
     final boolean mayBeCompacted;
     private final long compactionLagMs;
+    private final LongSupplier presentMs;
     private @Nullable Landmark seen;
     private @Nullable Landmark first;
     private @Nullable Contact trusted;
@@ -33,7 +35,9 @@ final class Continuity {
     private Question question = Question.NONE;
 
     /// @param compactionLag null if the topic is never compacted
-    Continuity(@Nullable Landmark seen, @Nullable Duration compactionLag) {
+    /// @param presentMs by the clock that compaction goes by
+    Continuity(@Nullable Landmark seen, @Nullable Duration compactionLag, LongSupplier presentMs) {
+        this.presentMs = presentMs;
         this.mayBeCompacted = compactionLag != null;
         this.compactionLagMs = compactionLag == null ? 0 : compactionLag.toMillis();
         this.seen = seen;
@@ -116,7 +120,7 @@ final class Continuity {
         question = Question.EPOCH;
         boolean isTooYoung = compactionLagMs > 0
                 && landmark.whole()
-                && System.currentTimeMillis() - landmark.timestampMs() < compactionLagMs;
+                && presentMs.getAsLong() - landmark.timestampMs() < compactionLagMs;
         return !mayBeCompacted || isTooYoung;
     }
 

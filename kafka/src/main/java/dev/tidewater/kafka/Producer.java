@@ -31,7 +31,7 @@ final class Producer {
 
     final Cadence cadence;
     final Compression compression;
-    final BrokerClock brokerClock = new BrokerClock();
+    final BrokerClock brokerClock;
     final SendGuard.Sources sources;
     final SentWatch sent;
 
@@ -62,6 +62,7 @@ final class Producer {
         this.sources = new SendGuard.Sources(routes, offsets, fetcher, network.time);
         this.network = network;
         this.routes = routes;
+        this.brokerClock = routes.brokerClock;
         this.time = network.time;
         this.lingerNs = config.lingerNs();
         this.mostSpareBytes = Math.min(MAX_SPARE_BYTES, config.fetchBufferBytes() / 2);

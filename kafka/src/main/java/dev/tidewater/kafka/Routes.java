@@ -54,6 +54,7 @@ final class Routes {
     }
 
     final KafkaConfig config;
+    final BrokerClock brokerClock = new BrokerClock();
     private final Network network;
     private final LoopTime time;
     private final Map<String, TopicIdentity> recorded;

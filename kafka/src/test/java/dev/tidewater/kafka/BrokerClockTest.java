@@ -63,4 +63,12 @@ class BrokerClockTest {
             assertThat(stepped.isKnown()).isFalse();
         }
     }
+
+    @Test
+    void thePresentIsTheBrokersOnceOneHasStampedAnAppend() {
+        BrokerClock slow = new BrokerClock(() -> 1_000_000, () -> 0);
+        slow.onStamped(0, 9_000_000, 1_000_000, 0);
+
+        assertThat(slow.presentMs()).isBetween(8_999_999L, 9_000_000L);
+    }
 }

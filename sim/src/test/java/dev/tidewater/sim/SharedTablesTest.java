@@ -235,4 +235,31 @@ class SharedTablesTest {
         assertThat(new Simulation(Scenario.drawForTables(2068), null).run().handoffs())
                 .isPositive();
     }
+
+    @ParameterizedTest
+    @ValueSource(longs = {4_000, -4_000})
+    void changesKeepTheirTimesWhileTheLeadersBrokerIsSlightlyOff(long aheadMs) {
+        try (TableScene scene = new TableScene(USUAL)) {
+            scene.world.brokers().partitions().stream()
+                    .filter(partition -> partition.name().topic().startsWith("job."))
+                    .forEach(partition -> partition.setClock(trueMs -> trueMs + aheadMs));
+            scene.sendFor(15);
+
+            scene.assertRight();
+        }
+    }
+
+    @Test
+    void aLeaderThatStartsWithASlowClockDatesNoChangeByIt() {
+        try (TableScene scene = new TableScene(USUAL)) {
+            scene.cluster.nodes().forEach(Node::kill);
+            scene.sendFor(15);
+            scene.cluster.coordinators().forEach(node -> node.machine().setSkewMs(-7_200_000));
+            scene.cluster.coordinators().forEach(Node::start);
+            scene.sendFor(15);
+            scene.cluster.workers().forEach(Node::start);
+
+            scene.assertRight();
+        }
+    }
 }

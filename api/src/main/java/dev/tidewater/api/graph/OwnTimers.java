@@ -18,6 +18,16 @@ public interface OwnTimers {
         return true;
     }
 
+    /// The time of a timer once a leap is undone. It may be too early for one that would set itself again.
+    default long timerWithout(Leap leap, long timeMs, long tag) {
+        return leap.dueMs(timeMs);
+    }
+
+    /// A state's stored value once a leap is undone.
+    default byte[] valueWithout(Leap leap, String state, byte[] entry, byte[] value) {
+        return value;
+    }
+
     /// See [FixedWindows#sharesValues].
     default boolean sharesValues() {
         return false;

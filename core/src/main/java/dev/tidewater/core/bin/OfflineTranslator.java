@@ -1,4 +1,7 @@
 package dev.tidewater.core.bin;
+import dev.tidewater.api.graph.OwnTimers;
+import dev.tidewater.api.graph.Node;
+import dev.tidewater.api.graph.Leap;
 
 import dev.tidewater.api.graph.Combination;
 import dev.tidewater.core.log.AgreedClock;
@@ -23,9 +26,9 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /// Turns one lane's bins into the items of an offline savepoint. No input is read again after that, so it keeps every
-/// record that waits. Windows and records that a wrong clock has put in the future are brought back to the present.
+/// record that waits. Records and built-in operators that a wrong clock has put in the future are brought back.
 ///
-/// Timers keep their times, since their functions may have stored those.
+/// The timers of the job's own functions keep their times, since those functions may have stored them.
 public final class OfflineTranslator implements Exporter.Translator {
     private record Kept(long timeMs, Slice entry) {}
 
@@ -35,6 +38,8 @@ public final class OfflineTranslator implements Exporter.Translator {
     private final long presentMs;
     private final long leapMs;
     private final ItemTranslator translator;
+    /// The built-in operators by their names, if the lane has leapt.
+    private final Map<String, OwnTimers> leapt = new HashMap<>();
 
     /// Null unless the stage takes totals.
     private final @Nullable WaitingTotals totals;
@@ -52,6 +57,11 @@ public final class OfflineTranslator implements Exporter.Translator {
         this.totals = combination == null ? null : new WaitingTotals(combination);
         this.presentMs = presentMs;
         this.leapMs = laneMs > presentMs + AgreedClock.TOLERANCE_MS ? laneMs - presentMs : 0;
+        for (Node node : layout.graph().nodes()) {
+            if (leapMs > 0 && node instanceof Node.Keyed keyed && keyed.function() instanceof OwnTimers builtIn) {
+                leapt.put(keyed.name(), builtIn);
+            }
+        }
         this.translator = new ItemTranslator(
                 layout,
                 lane.stage(),
@@ -80,9 +90,10 @@ public final class OfflineTranslator implements Exporter.Translator {
     }
 
     private Item broughtBack(Item item) {
+        Leap leap = new Leap(presentMs, leapMs);
         return switch (item) {
-            case Item.Window open ->
-                new Item.Window(open.operator(), open.key(), open.startMs(), open.closingMs() - leapMs, open.total());
+            case Item.Window open when leapt.get(open.operator()) instanceof OwnTimers owner ->
+                new Item.Window(open.operator(), open.key(), open.startMs(), owner.timerWithout(leap, open.closingMs(), open.startMs()), open.total());
             case Item.Waiting bridged ->
                 new Item.Waiting(
                         bridged.key(),
@@ -91,7 +102,12 @@ public final class OfflineTranslator implements Exporter.Translator {
                         bridged.offset(),
                         bridged.value(),
                         bridged.envelope());
-            case Item.Value _, Item.Timer _ -> item;
+            case Item.Timer timer when leapt.get(timer.operator()) instanceof OwnTimers owner ->
+                new Item.Timer(timer.operator(), timer.key(), owner.timerWithout(leap, timer.timeMs(), timer.tag()), timer.tag());
+            case Item.Value cell when leapt.get(cell.operator()) instanceof OwnTimers owner ->
+                new Item.Value(cell.operator(), cell.state(), cell.key(), cell.entry(),
+                        Slice.of(owner.valueWithout(leap, cell.state(), cell.entry().toArray(), cell.value().toArray())));
+            case Item.Window _, Item.Value _, Item.Timer _ -> item;
         };
     }
 

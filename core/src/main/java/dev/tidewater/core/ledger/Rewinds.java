@@ -173,7 +173,13 @@ public record Rewinds(
     public Rollback.@Nullable Ceiling ceilingBelow(long timeMs, long offset) {
         Rollback reaching = reaching(offset);
         Rollback.Ceiling ceiling = reaching == null ? null : reaching.ceiling();
-        return ceiling != null && offset < ceiling.beforeOffset() && timeMs > ceiling.timeMs() ? ceiling : null;
+        return ceiling == null ? null : ceiling.below(timeMs, offset);
+    }
+
+    /// The one that is in force, with those before it.
+    public Rollback.@Nullable Ceiling lastCeiling() {
+        Rollback last = reaching(Long.MAX_VALUE);
+        return last == null ? null : last.ceiling();
     }
 
     private @Nullable Rollback reaching(long offset) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /// @param doubted for each of the lane's sinks, the output that no cut counts. A replay is compared with it record by
 ///     record.
 /// @param doubtedThroughMs none of that output has a later logical time
-/// @param ceiling null unless the lane's time was set back
+/// @param ceiling null unless the lane's time has been set back, by this rollback or an earlier one
 /// @param unsent for each lane of the exchanges that this lane sends to
 /// @param kept null unless the operator kept the job's state
 /// @param announced null unless the lane may have lost the records of versions
@@ -63,7 +63,22 @@ public record Rollback(
     public record Unsent(Partition exchange, Offsets passed) {}
 
     /// None of the lane's records before an offset came later than a time, whatever has been said of their stamps.
-    public record Ceiling(long timeMs, long beforeOffset) {}
+    ///
+    /// @param earlier one from an earlier rollback that still holds, and goes first. That needs format 6.
+    public record Ceiling(
+            long timeMs, long beforeOffset, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Ceiling earlier) {
+        /// The earliest that covers an offset and lies below a time.
+        @Nullable
+        Ceiling below(long stampMs, long offset) {
+            Ceiling first = earlier == null ? null : earlier.below(stampMs, offset);
+            return first == null && offset < beforeOffset && stampMs > timeMs ? this : first;
+        }
+
+        /// The same, once the offsets from one on may be those of new records.
+        public Ceiling before(long offset) {
+            return new Ceiling(timeMs, Math.min(beforeOffset, offset), earlier == null ? null : earlier.before(offset));
+        }
+    }
 
     /// The first of a sink's doubted offsets that a replay from some checkpoints may have to read, or
     /// [Long#MAX_VALUE].
@@ -83,7 +98,7 @@ public record Rollback(
                 left,
                 doubted,
                 doubtedThroughMs,
-                ceiling == null ? null : new Ceiling(ceiling.timeMs(), Math.min(ceiling.beforeOffset(), offset)),
+                ceiling == null ? null : ceiling.before(offset),
                 unsent,
                 kept,
                 announced,

@@ -124,6 +124,20 @@ class BridgeLaneTest {
         assertThat(copies()).isEqualTo(20);
     }
 
+    @Test
+    void nothingIsDatedByASlowClockThatTiesWithOneBroker() {
+        long stampMs = time.wallMs;
+        log.knowsOneBroker = true;
+        log.clockOffsetMs = 900_000;
+        time.wallMs -= log.clockOffsetMs;
+        start(Formats.NEWEST);
+        assertThat(copies()).isZero();
+
+        leader.messages.add(new CoordinatorMessage.AgreedTime(stampMs, null));
+        run();
+        assertThat(origins()).hasSize(20).allMatch(origin -> origin.timeMs() == stampMs);
+    }
+
     /// Its copies since then may lie behind the fence of a successor that it has yet to hear of.
     @Test
     void atTheFifthFormatItGoesBackToItsRecordedProgress() {

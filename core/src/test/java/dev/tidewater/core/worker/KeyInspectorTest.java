@@ -28,7 +28,6 @@ import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.savepoint.SaveOrder;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Signer;
-import dev.tidewater.testing.KnownBug;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -191,7 +190,6 @@ class KeyInspectorTest {
     }
 
     @Test
-    @KnownBug(id = "vault-3", failsWith = "the times of the answers")
     void anIdleLaneGivesNoAnswerFromBeforeTheQuestion() {
         WorkerRig rig = owning(new Counter());
         send(rig, 10);
@@ -200,7 +198,9 @@ class KeyInspectorTest {
 
         ask(rig, 0, false);
         rig.pass(400);
+        rig.time.wallMs = 2_400;
+        rig.pass(400);
 
-        assertThat(rig.leader.keyStates).as("the times of the answers").noneMatch(answer -> answer.timeMs() < 2_000);
+        assertThat(rig.leader.keyStates).map(KeyState::timeMs).containsExactly(2_400L);
     }
 }

@@ -21,14 +21,18 @@ public final class FenceRepeater {
     private static final int REPEATS_PER_EXPIRY = 3;
     private static final long LEAST_REPEAT_MS = 1_000;
 
-    /// The fences that the ledgers have shown lately, oldest first, each with its wall-clock time. A standby keeps it.
-    public static final class Recent {
-        private final LinkedHashMap<Fencer.Fence, Long> timesMs = new LinkedHashMap<>();
+    /// A fence's stamp, and when this coordinator read it by its monotonic clock. Only the latter shows that a fence is
+    /// old enough to be let go, since wall clocks can leap.
+    private record Seen(long stampMs, long readMs) {}
 
-        public void add(Fencer.Fence fence, long wallMs) {
-            timesMs.put(fence, wallMs);
-            if (timesMs.size() > MAX_RECENT) {
-                timesMs.pollFirstEntry();
+    /// The fences that the ledgers have shown lately, oldest first. A standby keeps it.
+    public static final class Recent {
+        private final LinkedHashMap<Fencer.Fence, Seen> fences = new LinkedHashMap<>();
+
+        public void add(Fencer.Fence fence, long stampMs, long nowMs) {
+            fences.put(fence, new Seen(stampMs, nowMs));
+            if (fences.size() > MAX_RECENT) {
+                fences.pollFirstEntry();
             }
         }
     }
@@ -67,9 +71,8 @@ public final class FenceRepeater {
             return;
         }
         keptAliveMs = clock.nowMs();
-        long brokersMs = clock.wallMs();
-        recent.timesMs.forEach((fence, timeMs) -> {
-            if (brokersMs - timeMs < memory.neededMs()) {
+        recent.fences.forEach((fence, seen) -> {
+            if (keptAliveMs - seen.readMs() < memory.neededMs()) {
                 var _ = fencer.place(fence);
             }
         });
@@ -78,10 +81,11 @@ public final class FenceRepeater {
     /// Repeats at most one fence, so that a takeover's fences never queue behind many.
     private void repeatNext() {
         if (toRepeat.isEmpty() && repeats.isDue(clock.nowMs())) {
+            long nowMs = clock.nowMs();
             long wallMs = clock.wallMs();
-            recent.timesMs.values().removeIf(timeMs -> wallMs - timeMs > RECENT_MS);
-            recent.timesMs.forEach((fence, timeMs) -> {
-                if (wallMs - timeMs > REPEAT_MS / 2) {
+            recent.fences.values().removeIf(seen -> nowMs - seen.readMs() > RECENT_MS);
+            recent.fences.forEach((fence, seen) -> {
+                if (Math.max(Math.abs(wallMs - seen.stampMs()), nowMs - seen.readMs()) > REPEAT_MS / 2) {
                     toRepeat.add(fence);
                 }
             });

@@ -165,7 +165,7 @@ final class Resumption {
                                 basis.passed(lane.id()),
                                 doubted,
                                 throughMs,
-                                ceiling(lane),
+                                ceiling(lane, present),
                                 unsent(stage),
                                 kept != null && lane.ledger().format() >= Formats.SIXTH ? kept.judgingBlocks() : kept,
                                 announcement(lane.id(), footing, present),
@@ -203,15 +203,21 @@ final class Resumption {
                 .toList();
     }
 
-    /// A broker that is only a little ahead keeps its stamps.
-    private Rollback.@Nullable Ceiling ceiling(Lane lane) {
+    /// A broker that is only a little ahead keeps its stamps. Earlier ceilings stay on the records that have provably
+    /// survived. Any others may be new, so only the present bounds them.
+    private Rollback.@Nullable Ceiling ceiling(Lane lane, Footing present) {
         Stage stage = damage.layout().stage(lane.id().stage());
         Partition input = stage.partition(lane.id().index());
-        return damage.leaps()
-                        .anyMatch(leap -> stage.kind() == Stage.Kind.EXCHANGE
-                                || leap.partition().equals(input))
-                ? new Rollback.Ceiling(presentMs + Log.SKEW_MS, remains.end(input))
-                : null;
+        Rollback.Ceiling last = lane.ledger().format() >= Formats.SIXTH ? present.before(number).rewinds().lastCeiling() : null;
+        Rollback.Ceiling kept = last != null && (damage.hasGoneBack(input) || damage.followsUnknown())
+                ? last.before(damage.survivedTo(input, points, remains))
+                : last;
+        if (damage.leaps().anyMatch(leap -> stage.kind() == Stage.Kind.EXCHANGE || leap.partition().equals(input))) {
+            return new Rollback.Ceiling(presentMs + Log.SKEW_MS, remains.end(input), kept);
+        }
+        return last == null || last.equals(kept)
+                ? last
+                : new Rollback.Ceiling(presentMs + Log.SKEW_MS, Math.min(last.beforeOffset(), remains.end(input)), kept);
     }
 
     /// Whether the ledgers' cuts and marks still say what has been sent, except those of bins that have diverged.

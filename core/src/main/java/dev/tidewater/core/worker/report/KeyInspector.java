@@ -22,9 +22,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
 /// Answers the leader's questions about a key's state. An answer waits until the bin has applied all that its lane held
-/// when the question came, so it is never older than an output or an answer that anyone has seen. Where the lane waits
-/// for frontiers, saved input may still be on its way to it, so its time has to pass that of the question too. That
-/// cannot be asked of a time that follows a bridge.
+/// when the question came, so it is never older than an output or an answer that anyone has seen. The lane's time has
+/// to pass that of the question too, since values expire and saved input may still be on its way. That cannot be asked
+/// of a time that follows a bridge.
 public final class KeyInspector {
     /// The leader has given up by then.
     private static final long PATIENCE_MS = 5_000;
@@ -44,6 +44,7 @@ public final class KeyInspector {
         final long presentMs;
 
         final boolean isOfExchange;
+        final boolean isBridged;
         final boolean isJobOver;
         /// The time that the lane has yet to pass, or [Long#MAX_VALUE].
         long awaitedMs = Long.MAX_VALUE;
@@ -61,6 +62,7 @@ public final class KeyInspector {
             askedMs = context.clock().nowMs();
             isOfExchange = stage.kind() == Stage.Kind.EXCHANGE;
             isJobOver = inspection.isJobOver();
+            isBridged = context.layout().hasSourceTime(stage);
             presentMs = followsBridge(context.layout(), stage) ? Long.MIN_VALUE : context.presentMs();
         }
 
@@ -81,9 +83,11 @@ public final class KeyInspector {
             endMs = Math.min(endMs, copy.timeMs());
             SourceOrder order = copy.cursor.order();
             stampMs = Math.min(stampMs, order.waits() ? order.stampMs() : Long.MIN_VALUE);
-            boolean lacksInput = (isOfExchange || order.waits()) && holding.frontierMs() <= presentMs;
-            awaitedMs = lacksInput ? presentMs : Long.MAX_VALUE;
-            return !lacksInput && holding.frontierMs() >= endMs && copy.bin.nextDueMs() > stampMs;
+            boolean isBehind = isOfExchange || order.waits()
+                    ? holding.frontierMs() <= presentMs
+                    : !isBridged && holding.frontierMs() < presentMs;
+            awaitedMs = isBehind ? presentMs : Long.MAX_VALUE;
+            return !isBehind && holding.frontierMs() >= endMs && copy.bin.nextDueMs() > stampMs;
         }
     }
 

@@ -1,4 +1,8 @@
 package dev.tidewater.sim;
+import dev.tidewater.sim.world.Scheduler;
+import dev.tidewater.api.Windows;
+import dev.tidewater.api.KeyedStream;
+import dev.tidewater.api.Flow;
 
 import static dev.tidewater.sim.Shop.TEXT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,7 +14,6 @@ import dev.tidewater.core.log.FenceMemory;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.savepoint.Allowances;
 import dev.tidewater.sim.cluster.Setup;
-import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -19,39 +22,83 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/// Open bugs that follow a leap of all clocks.
-class OpenClockBugsTest {
+/// What follows a leap of all clocks.
+class AfterLeapTest {
     private static final long LEAP_MS = Duration.ofDays(8).toMillis();
 
-    @Test
-    @KnownBug(id = "B-14", failsWith = "the sessions that have closed")
-    void aSessionFromALeapClosesAfterAnOfflineSavepoint() throws IOException {
-        assertThat(sessionsAfterRestore(0)).containsExactly("session of 1 1");
-        assertThat(sessionsAfterRestore(LEAP_MS))
-                .as("the sessions that have closed")
-                .containsExactly("session of 1 1");
+    private static final Duration MINUTE = Duration.ofMinutes(1);
+
+    private static KeyedStream<String, String> source(Flow flow) {
+        return flow.source("in", TEXT, TEXT);
     }
 
-    private static List<String> sessionsAfterRestore(long leapMs) throws IOException {
-        try (Shop shop = new Shop(
-                1,
-                flow -> flow.source("in", TEXT, TEXT)
-                        .sessions("visits", Duration.ofMinutes(1), Aggregate.count())
-                        .map(session -> "session of " + session.value()))) {
+    @Test
+    void aSessionFromALeapClosesAfterAnOfflineSavepoint() throws IOException {
+        Shop.Reading sessions = flow -> source(flow)
+                .sessions("visits", MINUTE, Aggregate.count())
+                .map(session -> "session of " + session.value());
+        assertThat(answersAround(0, sessions)).containsExactly("session of 1 1");
+        assertThat(answersAround(LEAP_MS, sessions)).containsExactly("session of 1 1");
+    }
+
+    @Test
+    void soDoesOneByOwnTime() throws IOException {
+        assertThat(answersAround(LEAP_MS, flow -> source(flow)
+                .sessionsByOwnTime("visits", _ -> Scheduler.EPOCH_MS, MINUTE, Duration.ofDays(9), Aggregate.count())
+                .results()
+                .map(_ -> "session"))).containsExactly("session 1");
+    }
+
+    @Test
+    void soDoesARunningWindow() throws IOException {
+        assertThat(answersAround(LEAP_MS, flow -> source(flow)
+                .runningWindow("visits", Windows.tumbling(MINUTE), MINUTE, Aggregate.count())
+                .results()
+                .map(window -> "window of " + window.value()))).containsExactly("window of 1 1");
+    }
+
+    @Test
+    void aValueFromALeapExpires() throws IOException {
+        assertThat(answersAround(LEAP_MS, flow -> source(flow)
+                .aggregate("seen", Aggregate.count(), MINUTE)
+                .map(count -> "seen " + count))).containsExactly("seen 1 1", "seen 1 2");
+    }
+
+    @Test
+    void anIdFromALeapIsForgotten() throws IOException {
+        assertThat(answersAround(LEAP_MS, flow -> source(flow).dropRepeats("once", value -> value, TEXT, MINUTE)))
+                .containsExactly("a 1", "a 2");
+    }
+
+    @Test
+    void aWindowThatOutlastsALeapDoesNotCloseEarly() throws IOException {
+        long sizeMs = 10 * LEAP_MS;
+        long leftMs = sizeMs - Scheduler.EPOCH_MS % sizeMs;
+        assertThat(answersAround(leftMs - MINUTE.toMillis(), flow -> source(flow)
+                .window("visits", Windows.tumbling(Duration.ofMillis(sizeMs)), Aggregate.count())
+                .map(_ -> "window"))).isEmpty();
+    }
+
+    /// One record comes in the leap, and another two minutes after the restore.
+    private static List<String> answersAround(long leapMs, Shop.Reading reading) throws IOException {
+        try (Shop shop = new Shop(1, reading)) {
             shop.scheduler.stepWallClocks(leapMs);
             shop.pass(2);
             shop.send(shop.kafka(), "in", "a");
             shop.pass(2);
             shop.scheduler.stepWallClocks(-leapMs);
             shop.pass(5);
+
             shop.restore(shop.offline.save(() -> {}).orElseThrow(), shop.kafka(), Allowances.NONE);
             shop.pass(120);
+            shop.send(shop.kafka(), "in", "a");
+            shop.pass(2);
+
             return Shop.read(shop.kafka(), "out");
         }
     }
 
     @Test
-    @KnownBug(id = "engine-5", failsWith = "the problems after going back")
     void goingBackToBeforeAMendedLeapDoesNotRepeatIt() {
         try (ClockScene scene = new ClockScene(Partitioning.JAVA)) {
             scene.pass(5);
@@ -82,11 +129,11 @@ class OpenClockBugsTest {
             assertThat(scene.problems())
                     .as("the problems after going back")
                     .noneMatch(problem -> problem.contains("set-time-back"));
+            assertThat(scene.worstErrorMs(scene.sentMs.size() - 200)).isZero();
         }
     }
 
     @Test
-    @KnownBug(id = "clocks-7", failsWith = "the fence's repeats after the leap")
     void aFenceIsKeptAliveThroughALeap() {
         assertThat(repeatsOfAFence(0)).isPositive();
         assertThat(repeatsOfAFence(LEAP_MS))
