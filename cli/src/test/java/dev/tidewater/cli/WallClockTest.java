@@ -11,17 +11,14 @@ import org.junit.jupiter.api.Test;
 /// Durations go by the monotonic clock, and decisions by the agreed one.
 @Tag("slow")
 class WallClockTest {
-    /// These measure the node's clock, or give it to [dev.tidewater.core.log.AgreedClock] as one vote.
-    private static final String CLOCKS = "SystemClock|LoopTime|BrokerClock|KafkaAppender|KafkaLog|AdminLink";
-
-    /// These still decide by it. Add none.
-    private static final String EXCUSED = "BlockingLog|Continuity|Intents|JobCreation|Migrator|OfflineSavepoint";
+    /// These measure the node's clock, or count it as one vote among others.
+    private static final String CLOCKS = "SystemClock|LoopTime|BrokerClock|KafkaAppender|KafkaLog|AdminLink|CommandClock";
 
     @Test
     void noOtherCodeReadsANodesOwnWallClock() {
         noClasses()
                 .that()
-                .haveNameNotMatching(".*\\.(%s|%s)(\\$.*)?".formatted(CLOCKS, EXCUSED))
+                .haveNameNotMatching(".*\\.(%s)(\\$.*)?".formatted(CLOCKS))
                 .should()
                 .accessTargetWhere(DescribedPredicate.describe(
                         "the wall clock is read",

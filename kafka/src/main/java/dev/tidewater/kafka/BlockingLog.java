@@ -1,4 +1,5 @@
 package dev.tidewater.kafka;
+import org.jspecify.annotations.Nullable;
 
 import dev.tidewater.api.table.DeclaredTable;
 import dev.tidewater.core.log.Appender;
@@ -24,6 +25,9 @@ import org.apache.kafka.common.KafkaException;
 public final class BlockingLog implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
+    /// A trial load believes every timestamp.
+    private static final long AFTER_ALL_STAMPS_MS = Long.MAX_VALUE / 2;
+
     private final KafkaLog log;
 
     public BlockingLog(Topics topics) {
@@ -35,9 +39,9 @@ public final class BlockingLog implements AutoCloseable {
         log = KafkaLog.open(config.withFencing(Fencing.MARKER));
     }
 
-    public void append(Partition partition, byte[] value) {
+    public void append(Partition partition, byte @Nullable [] value) {
         Appender appender = log.appender(partition);
-        appender.append(new Slice(), Slice.of(value));
+        appender.append(new Slice(), value == null ? new Slice() : Slice.of(value));
         log.await(
                 "an append to " + partition,
                 TIMEOUT,
@@ -45,6 +49,11 @@ public final class BlockingLog implements AutoCloseable {
         if (log.failure() != null) {
             throw new KafkaException(log.failure());
         }
+    }
+
+    /// By its last append. Before any, that is this machine's clock alone.
+    CommandClock clock() {
+        return new CommandClock(log.clockOffsetMs());
     }
 
     /// See [Log#provenEnd].
@@ -129,12 +138,12 @@ public final class BlockingLog implements AutoCloseable {
 
     /// Loads a topic up to these offsets as a shared table, and says how that has ended.
     public TableLoad.Outcome tryAsTable(DeclaredTable<?, ?> table, List<Long> ends) {
-        try (TableLoad load = new TableLoad(log, table, ends, System.currentTimeMillis())) {
+        try (TableLoad load = new TableLoad(log, table, ends, AFTER_ALL_STAMPS_MS)) {
             while (load.outcome() == TableLoad.Outcome.PENDING) {
                 log.await(
                         "records of " + table.topic(),
                         TIMEOUT,
-                        () -> load.advance(System.currentTimeMillis()) || load.outcome() != TableLoad.Outcome.PENDING);
+                        () -> load.advance(AFTER_ALL_STAMPS_MS) || load.outcome() != TableLoad.Outcome.PENDING);
             }
             return load.outcome();
         }

@@ -61,12 +61,12 @@ class AfterLeapTest {
     void aValueFromALeapExpires() throws IOException {
         assertThat(answersAround(LEAP_MS, flow -> source(flow)
                 .aggregate("seen", Aggregate.count(), MINUTE)
-                .map(count -> "seen " + count))).containsExactly("seen 1 1", "seen 1 2");
+                .map(count -> "seen " + count), "a")).containsExactly("seen 1 1", "seen 1 2");
     }
 
     @Test
     void anIdFromALeapIsForgotten() throws IOException {
-        assertThat(answersAround(LEAP_MS, flow -> source(flow).dropRepeats("once", value -> value, TEXT, MINUTE)))
+        assertThat(answersAround(LEAP_MS, flow -> source(flow).dropRepeats("once", value -> value, TEXT, MINUTE), "a"))
                 .containsExactly("a 1", "a 2");
     }
 
@@ -79,8 +79,8 @@ class AfterLeapTest {
                 .map(_ -> "window"))).isEmpty();
     }
 
-    /// One record comes in the leap, and another two minutes after the restore.
-    private static List<String> answersAround(long leapMs, Shop.Reading reading) throws IOException {
+    /// One record comes in the leap, and any others two minutes after the restore.
+    private static List<String> answersAround(long leapMs, Shop.Reading reading, String... later) throws IOException {
         try (Shop shop = new Shop(1, reading)) {
             shop.scheduler.stepWallClocks(leapMs);
             shop.pass(2);
@@ -91,7 +91,7 @@ class AfterLeapTest {
 
             shop.restore(shop.offline.save(() -> {}).orElseThrow(), shop.kafka(), Allowances.NONE);
             shop.pass(120);
-            shop.send(shop.kafka(), "in", "a");
+            List.of(later).forEach(value -> shop.send(shop.kafka(), "in", value));
             shop.pass(2);
 
             return Shop.read(shop.kafka(), "out");

@@ -20,25 +20,40 @@ record Intents(Topics kafka, BlockingLog log) {
     /// Far longer than a creation takes.
     private static final long VALID_MS = TimeUnit.MINUTES.toMillis(10);
 
-    /// Replaces what the job has stated before.
-    void state(String job, List<String> topics) {
+    /// Begins the word that has the stating machine's time. No topic's name has it.
+    private static final String AT = "@";
+
+    /// Creates it if need be.
+    static Partition scratchOf(Topics kafka, String job) {
         String scratch = FenceSelfTest.topic(job);
         new TopicSetup(kafka).create(List.of(new Topic(scratch, 1, Topic.Use.PULSE)), Durability.REPLICATED);
-        log.append(new Partition(scratch, 0), String.join(" ", topics).getBytes(UTF_8));
+        return new Partition(scratch, 0);
     }
 
+    /// Replaces what the job has stated before.
+    void state(String job, List<String> topics) {
+        String words = String.join(" ", topics) + " " + AT + log.clock().latestMs();
+        log.append(scratchOf(kafka, job), words.getBytes(UTF_8));
+    }
+
+    /// A statement lapses only once it is old by the clocks of both machines and both brokers.
     Set<String> of(String job) {
         String scratch = FenceSelfTest.topic(job);
         Set<String> topics = new HashSet<>();
-        long sinceMs = System.currentTimeMillis() - VALID_MS;
+        long sinceMs = log.clock().earliestMs() - VALID_MS;
         log.read(
                 new Partition(scratch, 0),
                 kafka.startOffsets(scratch).getFirst(),
                 log.end(new Partition(scratch, 0)),
                 record -> {
-                    if (!record.value().isNull() && record.timestampMs() > sinceMs) {
-                        topics.clear();
-                        topics.addAll(List.of(new String(record.value().toArray(), UTF_8).split(" ", -1)));
+                    if (record.value().isNull()) {
+                        return;
+                    }
+                    String[] parts = new String(record.value().toArray(), UTF_8).split(" " + AT, -1);
+                    long statedMs = parts.length == 2 && parts[1].matches("[0-9]{1,18}") ? Long.parseLong(parts[1]) : 0;
+                    topics.clear();
+                    if (Math.max(record.timestampMs(), statedMs) > sinceMs) {
+                        topics.addAll(List.of(parts[0].split(" ", -1)));
                     }
                 });
         return topics;

@@ -180,7 +180,7 @@ public final class JobCreation {
                 try {
                     starts.put(
                             source.bridgedTopic(),
-                            startsOf(source.bridgedTopic(), source.bridging().start(), topics));
+                            startsOf(graph.name(), source.bridgedTopic(), source.bridging().start(), topics));
                 } catch (LogGapException e) {
                     throw new UserError(
                             "The job reads an existing topic, but " + e.getMessage() + ". Create it first.", e);
@@ -190,7 +190,7 @@ public final class JobCreation {
         return starts;
     }
 
-    private static List<Long> startsOf(String topic, @Nullable Instant start, Topics topics) {
+    private static List<Long> startsOf(String job, String topic, @Nullable Instant start, Topics topics) {
         List<Long> oldest = topics.startOffsets(topic);
         if (start == null || start.isBefore(Instant.EPOCH)) {
             return oldest;
@@ -198,7 +198,7 @@ public final class JobCreation {
         if (start.equals(Bridging.END)) {
             return StartSearch.stableEnds(topics, topic);
         }
-        if (start.isAfter(Instant.now())) {
+        if (start.isAfter(Instant.ofEpochMilli(CommandClock.ask(topics, job).earliestMs()))) {
             throw new UserError(
                     "The bridge of %s is to start at %s, which has yet to come. Create the job then, or use flow.startAtEnd."
                             .formatted(topic, start));

@@ -1,4 +1,5 @@
 package dev.tidewater.node.migration;
+import dev.tidewater.node.job.CommandClock;
 
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.core.ledger.Checkpoint;
@@ -104,13 +105,15 @@ public final class Migrator {
             progress.accept("The job '%s' can be migrated. Nothing has changed.".formatted(job.name()));
             return job;
         }
+        CommandClock clock = CommandClock.ask(topics, job.name());
+        var _ = clock.presentMs(); // It refuses before anything has changed.
         SourceLimits.raise(topics, new Layout(layout.graph(), job.spec().after(planned)));
         progress.accept("Shutting out the nodes of earlier releases");
         try (KafkaLog fencing = KafkaLog.open(job.bind(config.kafka(), layout))) {
             new OldNodes(fencing, layout).shutOut();
         }
         Migration migration = checkAgain();
-        long presentMs = System.currentTimeMillis() + log.clockOffsetMs();
+        long presentMs = clock.presentMs();
         JobRecord amended = job.amend(topics, code.prepare(migration.at(presentMs + MOST_AHEAD_MS)));
         progress.accept("The job '%s' has been migrated. Start it with this release.".formatted(job.name()));
         return amended;

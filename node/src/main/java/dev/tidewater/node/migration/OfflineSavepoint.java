@@ -1,4 +1,5 @@
 package dev.tidewater.node.migration;
+import dev.tidewater.node.job.CommandClock;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
@@ -72,6 +73,7 @@ public final class OfflineSavepoint {
             }
             Logbook logbook = new Logbook(new StoredLogbook(store).readNow());
             demandNoLoss(logbook);
+            long presentMs = CommandClock.ask(topics, job.name()).presentMs();
             SavepointWriter writer = new SavepointWriter(target, job.id());
             writer.claim();
             Map<LaneId, LaneEnd> ends = new Replays(log, layout, versions::graph, ledgers, logbook)
@@ -86,7 +88,7 @@ public final class OfflineSavepoint {
                     upgrades,
                     ledgers,
                     ends,
-                    System.currentTimeMillis());
+                    presentMs);
             if (cut.isBetweenVersions()) {
                 throw new UserError("An upgrade has begun in only some of the job's lanes." + ADVICE);
             }
