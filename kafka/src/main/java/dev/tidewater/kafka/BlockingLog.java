@@ -51,9 +51,9 @@ public final class BlockingLog implements AutoCloseable {
         }
     }
 
-    /// By its last append. Before any, that is this machine's clock alone.
-    CommandClock clock() {
-        return new CommandClock(log.clockOffsetMs());
+    /// See [Log#clockOffsetMs].
+    public long clockOffsetMs() {
+        return log.clockOffsetMs();
     }
 
     /// See [Log#provenEnd].

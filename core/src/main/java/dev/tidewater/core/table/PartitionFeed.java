@@ -36,6 +36,7 @@ final class PartitionFeed implements AutoCloseable {
     private long firstEnd = Long.MAX_VALUE;
     private boolean hasFetched;
     private boolean isRewound;
+    private boolean isAtLeap;
     private long datedOffset = -1;
     private long datedMs;
     private @Nullable String refusal;
@@ -128,13 +129,19 @@ final class PartitionFeed implements AutoCloseable {
         datedOffset = record.offset();
         datedMs = record.timestampMs();
         if (datedMs < 0 || datedMs > seenMs + Log.SKEW_MS) {
-            datedMs = seenMs;
+            datedMs = isAtLeap && datedMs >= 0 ? 0 : seenMs;
             records.preview(LOOK_AHEAD_RECORDS, later -> {
                 if (later.timestampMs() >= 0) {
                     datedMs = Math.min(datedMs, later.timestampMs());
                 }
             });
         }
+    }
+
+    /// Says whether the table is being settled again from before a leap. A timestamp in the future is then from that
+    /// leap, and its change is due at once, so that it precedes the leap's input.
+    void setAtLeap(boolean isSo) {
+        isAtLeap = isSo;
     }
 
     /// Has [#hasCaughtUp] go by this end, if it is the lower one.

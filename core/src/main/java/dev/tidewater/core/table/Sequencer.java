@@ -125,6 +125,7 @@ public final class Sequencer {
         }
         boolean worked = false;
         for (TableFeed feed : feeds) {
+            feed.onSetBack(setBacksMs.isEmpty() ? 0 : setBacksMs.getLast());
             worked |= feed.advance(state.untilMs(), presentMs, spreadMs);
         }
         long untilMs =

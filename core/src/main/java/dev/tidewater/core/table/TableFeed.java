@@ -52,6 +52,7 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
     private List<TableProgress.Place> swept = List.of();
 
     private long presentMs;
+    private long setBackMs;
 
     /// It has read all that the topic held at this time.
     private long levelMs;
@@ -86,6 +87,11 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
 
     String topic() {
         return table.topic();
+    }
+
+    /// Hears when the job's time was last set back.
+    void onSetBack(long timeMs) {
+        setBackMs = timeMs;
     }
 
     void probe(long nowMs) {
@@ -191,7 +197,10 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
             partitions.getLast().probe(presentMs);
             overtakers.add(new Overtakers(table, partitions.getLast()));
         }
-        partitions.forEach(partition -> partition.review(presentMs + spreadMs));
+        for (PartitionFeed partition : partitions) {
+            partition.setAtLeap(dueMs < setBackMs);
+            partition.review(presentMs + spreadMs);
+        }
         int count = 0;
         while (count < TopicScan.SLICE_RECORDS && takeNext(dueMs)) {
             count++;

@@ -25,6 +25,7 @@ public final class TableFold {
     private long nextPart = -1;
     private TableState state = TableState.NONE;
     private long fromMs;
+    private long madeMs;
     private long wholeOffset = -1;
     private long costSinceWhole;
 
@@ -41,6 +42,7 @@ public final class TableFold {
             return false;
         }
         fromMs = Math.max(update.head.fromMs(), state.untilMs());
+        madeMs = update.head.made().atMs();
         state = update.applyTo(state);
         if (update.head.whole()) {
             wholeOffset = firstPart;
@@ -96,6 +98,11 @@ public final class TableFold {
     /// When the span of the last update begins.
     public long fromMs() {
         return fromMs;
+    }
+
+    /// When the last update was made.
+    long madeMs() {
+        return madeMs;
     }
 
     /// Where the last whole update begins, or -1. No time from that update's on needs an earlier record.

@@ -16,7 +16,7 @@ public record CommandClock(long brokerAheadMs) {
     public static CommandClock ask(Topics kafka, String job) {
         try (BlockingLog log = new BlockingLog(kafka)) {
             log.append(Intents.scratchOf(kafka, job), null);
-            return log.clock();
+            return new CommandClock(log.clockOffsetMs());
         }
     }
 

@@ -32,7 +32,7 @@ record Intents(Topics kafka, BlockingLog log) {
 
     /// Replaces what the job has stated before.
     void state(String job, List<String> topics) {
-        String words = String.join(" ", topics) + " " + AT + log.clock().latestMs();
+        String words = String.join(" ", topics) + " " + AT + new CommandClock(log.clockOffsetMs()).latestMs();
         log.append(scratchOf(kafka, job), words.getBytes(UTF_8));
     }
 
@@ -40,7 +40,7 @@ record Intents(Topics kafka, BlockingLog log) {
     Set<String> of(String job) {
         String scratch = FenceSelfTest.topic(job);
         Set<String> topics = new HashSet<>();
-        long sinceMs = log.clock().earliestMs() - VALID_MS;
+        long sinceMs = new CommandClock(log.clockOffsetMs()).earliestMs() - VALID_MS;
         log.read(
                 new Partition(scratch, 0),
                 kafka.startOffsets(scratch).getFirst(),

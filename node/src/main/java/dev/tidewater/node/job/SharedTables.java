@@ -1,4 +1,5 @@
 package dev.tidewater.node.job;
+import java.util.Optional;
 
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
@@ -49,6 +50,18 @@ public final class SharedTables {
     /// The tables as they were just before a time, in the form that a savepoint holds.
     /// A job that is down settles no more, and the restored one goes on from where it had got.
     private byte[] savedAt(SavedJob saved, List<Long> setBacksMs) {
+        if (saved.wasOffline()) {
+            TableFold all = new TableFold(setBacksMs);
+            read(record -> {
+                var _ = all.accept(record.offset(), record.value());
+                return true;
+            });
+            long presentMs = CommandClock.ask(topics, layout.graph().name()).presentMs();
+            Optional<TableUpdate> leapt = TableCut.ofLeapt(all, saved.timeMs(), presentMs);
+            if (leapt.isPresent()) {
+                return leapt.get().encode();
+            }
+        }
         TableCut cut = new TableCut(saved.timeMs(), setBacksMs);
         read(record -> cut.needsMoreAfter(record.offset(), record.value()));
         if (!cut.isSettled() && !saved.wasOffline()) {
