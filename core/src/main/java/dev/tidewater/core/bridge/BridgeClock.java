@@ -1,4 +1,7 @@
 package dev.tidewater.core.bridge;
+import dev.tidewater.core.ledger.Rewinds;
+import dev.tidewater.core.ledger.Rollback;
+import java.util.stream.Stream;
 
 import dev.tidewater.api.BridgeTime;
 import dev.tidewater.api.BridgeTime.OwnTimestamps;
@@ -30,7 +33,11 @@ final class BridgeClock {
     private long presentMs;
     private long ownMs;
 
-    BridgeClock(Progress start) {
+    BridgeClock(Progress start, Rewinds rewinds) {
+        this.setBack = rewinds.rollbacks().reversed().stream()
+                .flatMap(rollback -> Stream.ofNullable(rollback.ceiling()))
+                .findFirst()
+                .orElse(null);
         this.changeOrder = new ChangeOrder(start.waiting());
         this.timeMs = start.timeMs();
         this.late = start.lateRecords();
@@ -109,7 +116,7 @@ final class BridgeClock {
             return appendOrder.date(partition, record.timestampMs(), passedMs(), presentMs);
         }
         if (isChange(record, stamps) && record.isStampedByBroker()) {
-            return appendOrder.dateChange(partition, record.timestampMs(), stampOf(record, stamps), presentMs);
+            return appendOrder.dateChange(partition, unleaptMs(record.timestampMs()), stampOf(record, stamps), presentMs);
         }
         long copyMs = timeOf(stampOf(record, stamps));
         if (!sorts()) {
@@ -124,7 +131,19 @@ final class BridgeClock {
     }
 
     long stampOf(LogRecord record, TableStamps stamps) {
-        return stamps.of(record.offset(), record.timestampMs(), delayMs);
+        return stamps.of(record.offset(), unleaptMs(record.timestampMs()), delayMs);
+    }
+
+    /// While a table is copied again after time was set back, the changes from the leap count as of its start. They
+    /// thus follow the input from before it, and precede its own.
+    private long unleaptMs(long stampMs) {
+        return setBack != null
+                        && isTable
+                        && timeMs < setBack.timeMs()
+                        && setBack.jump() instanceof Rollback.Jump(long fromMs, long toMs)
+                        && stampMs > Math.max(toMs - AgreedClock.TOLERANCE_MS, presentMs + AgreedClock.TOLERANCE_MS)
+                ? fromMs + 1
+                : stampMs;
     }
 
     /// For a copy that is to wait for this time.

@@ -146,7 +146,7 @@ public final class Ferry implements AutoCloseable {
                 ? null
                 : new StaleCopies(log, signer, share.home(), salvage, rewinds.reuse());
         this.sliceItems = sliceItems;
-        this.clock = new BridgeClock(start);
+        this.clock = new BridgeClock(start, rewinds);
         clock.advanceTo(spec.startMs(share.stage().topic()));
         this.hasTime = start.timeMs() > spec.startMs(share.stage().topic());
         this.migration = spec.migrationOrNone();

@@ -62,11 +62,15 @@ public record Rollback(
     /// The offsets that an exchange's lane passes over.
     public record Unsent(Partition exchange, Offsets passed) {}
 
+    /// The last right stamp before a leap, and the first wrong one.
+    public record Jump(long fromMs, long toMs) {}
+
     /// None of the lane's records before an offset came later than a time, whatever has been said of their stamps.
     ///
     /// @param earlier one from an earlier rollback that still holds, and goes first. That needs format 6.
+    /// @param jump only a bridge's lane has one, and no records of its own
     public record Ceiling(
-            long timeMs, long beforeOffset, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Ceiling earlier) {
+            long timeMs, long beforeOffset, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Ceiling earlier, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Jump jump) {
         /// The earliest that covers an offset and lies below a time.
         @Nullable
         Ceiling below(long stampMs, long offset) {
@@ -76,7 +80,7 @@ public record Rollback(
 
         /// The same, once the offsets from one on may be those of new records.
         public Ceiling before(long offset) {
-            return new Ceiling(timeMs, Math.min(beforeOffset, offset), earlier == null ? null : earlier.before(offset));
+            return new Ceiling(timeMs, Math.min(beforeOffset, offset), earlier == null ? null : earlier.before(offset), jump);
         }
     }
 

@@ -33,8 +33,6 @@ record Marks(LaneId lane, Signer signer) {
             case Control.Frontier frontier -> new Signal.Frontier(frontier.timeMs());
             case Control.Await _ -> new Signal.Await();
             case Control.Proceed _ -> new Signal.Proceed();
-            case Control.Correction(long timeMs, long from, long before, long aheadMs) ->
-                new LaneStamps.Correction(timeMs, from, before, aheadMs);
             case null, default ->
                 origin == null || origin.timeMs() == 0 ? Signal.NONE : new Signal.Dated(origin.timeMs());
         };
@@ -52,6 +50,8 @@ record Marks(LaneId lane, Signer signer) {
         LaneStamps.Word word = switch (control(record)) {
             case Control.Confirmation(long timeMs) -> new LaneStamps.Confirmation(timeMs);
             case Control.Ruling(long timeMs, long beforeOffset) -> new LaneStamps.Ruling(timeMs, beforeOffset);
+            case Control.Correction(long timeMs, long from, long before, long aheadMs) ->
+                new LaneStamps.Correction(timeMs, from, before, aheadMs);
             case null, default -> null;
         };
         return new LaneStamps.Entry(
