@@ -1,8 +1,8 @@
 package dev.tidewater.api;
-import dev.tidewater.api.graph.Leap;
 
 import dev.tidewater.api.ExpiringCells.Cell;
 import dev.tidewater.api.graph.ExpiringStates;
+import dev.tidewater.api.graph.Leap;
 import dev.tidewater.api.graph.OwnTimers;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -100,7 +100,10 @@ final class Expiring<K, I, O> implements KeyedFunction<K, I, O>, OwnTimers, Expi
         if (cells == null) {
             return function instanceof OwnTimers own ? own.valueWithout(leap, state, entry, value) : value;
         }
-        return Leap.changed(cells.stored().codec(), value, cell -> new Cell(leap.endMs(cell.expiresMs(), cells.lifeMs()), cell.ticket(), cell.value()));
+        return Leap.changed(
+                cells.stored().codec(),
+                value,
+                cell -> new Cell(leap.endMs(cell.expiresMs(), cells.lifeMs()), cell.ticket(), cell.value()));
     }
 
     @Override

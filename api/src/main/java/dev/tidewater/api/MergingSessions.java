@@ -1,6 +1,6 @@
 package dev.tidewater.api;
-import dev.tidewater.api.graph.Leap;
 
+import dev.tidewater.api.graph.Leap;
 import dev.tidewater.api.graph.OwnTimers;
 import dev.tidewater.api.graph.Settled;
 import java.util.ArrayList;
@@ -114,7 +114,11 @@ final class MergingSessions<K, V, A> implements KeyedFunction<K, V, Either<Revis
     @Override
     public byte[] valueWithout(Leap leap, String state, byte[] entry, byte[] value) {
         return byStart.isEntry(entry)
-                ? Leap.changed(byStart.stored().codec(), value, session -> new Session<>(session.endMs, leap.endMs(session.closingMs, gapMs), session.isSent, session.total))
+                ? Leap.changed(
+                        byStart.stored().codec(),
+                        value,
+                        session -> new Session<>(
+                                session.endMs, leap.endMs(session.closingMs, gapMs), session.isSent, session.total))
                 : value;
     }
 

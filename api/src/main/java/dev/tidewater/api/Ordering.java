@@ -1,6 +1,6 @@
 package dev.tidewater.api;
-import dev.tidewater.api.graph.Leap;
 
+import dev.tidewater.api.graph.Leap;
 import dev.tidewater.api.graph.OwnTimers;
 import dev.tidewater.api.graph.Settled;
 import java.util.List;

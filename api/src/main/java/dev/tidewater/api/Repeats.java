@@ -1,8 +1,8 @@
 package dev.tidewater.api;
-import dev.tidewater.api.graph.Leap;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.api.graph.Leap;
 import dev.tidewater.api.graph.OwnTimers;
 import java.util.List;
 import java.util.function.Function;

@@ -1,7 +1,7 @@
 package dev.tidewater.api;
-import dev.tidewater.api.graph.Leap;
 
 import dev.tidewater.api.graph.FixedWindows;
+import dev.tidewater.api.graph.Leap;
 import dev.tidewater.api.graph.OwnTimers;
 import dev.tidewater.api.graph.Settled;
 import java.util.HashMap;
@@ -59,7 +59,10 @@ final class RunningWindows<K, V, A> implements KeyedFunction<K, V, Either<Window
     @Override
     public byte[] valueWithout(Leap leap, String state, byte[] entry, byte[] value) {
         long startMs = Codecs.decode(totals.keyCodec(), entry);
-        return Leap.changed(totals.codec(), value, kept -> new KeptTotal<>(timerWithout(leap, kept.closingMs(), startMs), kept.isSent(), kept.total()));
+        return Leap.changed(
+                totals.codec(),
+                value,
+                kept -> new KeptTotal<>(timerWithout(leap, kept.closingMs(), startMs), kept.isSent(), kept.total()));
     }
 
     @Override

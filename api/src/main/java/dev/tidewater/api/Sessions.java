@@ -1,6 +1,6 @@
 package dev.tidewater.api;
-import dev.tidewater.api.graph.Leap;
 
+import dev.tidewater.api.graph.Leap;
 import dev.tidewater.api.graph.OwnTimers;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.api.graph.Settled;

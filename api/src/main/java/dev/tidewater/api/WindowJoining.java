@@ -1,9 +1,9 @@
 package dev.tidewater.api;
-import dev.tidewater.api.graph.Leap;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tidewater.api.graph.Leap;
 import dev.tidewater.api.graph.OwnTimers;
 import dev.tidewater.api.graph.Settled;
 import java.util.List;

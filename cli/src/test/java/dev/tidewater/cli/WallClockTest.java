@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class WallClockTest {
     /// These measure the node's clock, or count it as one vote among others.
-    private static final String CLOCKS = "SystemClock|LoopTime|BrokerClock|KafkaAppender|KafkaLog|AdminLink|CommandClock";
+    private static final String CLOCKS =
+            "SystemClock|LoopTime|BrokerClock|KafkaAppender|KafkaLog|AdminLink|CommandClock";
 
     @Test
     void noOtherCodeReadsANodesOwnWallClock() {

@@ -1,5 +1,4 @@
 package dev.tidewater.kafka;
-import org.jspecify.annotations.Nullable;
 
 import dev.tidewater.api.table.DeclaredTable;
 import dev.tidewater.core.log.Appender;
@@ -20,6 +19,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
 
 /// Reads and appends while a job is being created. Every method blocks.
 public final class BlockingLog implements AutoCloseable {

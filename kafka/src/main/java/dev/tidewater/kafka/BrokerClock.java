@@ -1,12 +1,12 @@
 package dev.tidewater.kafka;
-import dev.tidewater.core.log.AgreedClock;
-import java.util.stream.LongStream;
-import java.util.Collection;
 
+import dev.tidewater.core.log.AgreedClock;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /// How far the brokers' clocks are ahead of this machine's, going by the times that they give to its appends.
 ///
@@ -72,7 +72,8 @@ final class BrokerClock {
     long presentMs() {
         Collection<Long> heard = offsetsMs().values();
         LongStream own = heard.size() % 2 == 0 ? LongStream.of(0) : LongStream.empty();
-        return wallMs.getAsLong() + AgreedClock.median(LongStream.concat(own, heard.stream().mapToLong(Long::longValue)));
+        return wallMs.getAsLong()
+                + AgreedClock.median(LongStream.concat(own, heard.stream().mapToLong(Long::longValue)));
     }
 
     /// By the brokers' ids.

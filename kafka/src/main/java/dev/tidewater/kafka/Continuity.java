@@ -1,9 +1,9 @@
 package dev.tidewater.kafka;
-import java.util.function.LongSupplier;
 
 import dev.tidewater.core.log.Landmark;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.MemoryRecords;

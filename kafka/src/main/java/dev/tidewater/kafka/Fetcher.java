@@ -84,7 +84,8 @@ final class Fetcher {
         if (seen != null) {
             routes.expect(route, seen.leaderEpoch());
         }
-        Continuity continuity = new Continuity(seen, routes.config.compactable().get(route.partition.topic()), routes.brokerClock::presentMs);
+        Continuity continuity = new Continuity(
+                seen, routes.config.compactable().get(route.partition.topic()), routes.brokerClock::presentMs);
         readers.add(new KafkaReader(route, isolation, records, continuity, isProbe, this, time));
         return readers.getLast();
     }

@@ -1,19 +1,19 @@
 package dev.tidewater.sim;
-import dev.tidewater.sim.world.Scheduler;
-import dev.tidewater.api.Windows;
-import dev.tidewater.api.KeyedStream;
-import dev.tidewater.api.Flow;
 
 import static dev.tidewater.sim.Shop.TEXT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Aggregate;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.KeyedStream;
 import dev.tidewater.api.Partitioning;
+import dev.tidewater.api.Windows;
 import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.log.FenceMemory;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.savepoint.Allowances;
 import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.world.Scheduler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -43,25 +43,40 @@ class AfterLeapTest {
 
     @Test
     void soDoesOneByOwnTime() throws IOException {
-        assertThat(answersAround(LEAP_MS, flow -> source(flow)
-                .sessionsByOwnTime("visits", _ -> Scheduler.EPOCH_MS, MINUTE, Duration.ofDays(9), Aggregate.count())
-                .results()
-                .map(_ -> "session"))).containsExactly("session 1");
+        assertThat(answersAround(
+                        LEAP_MS,
+                        flow -> source(flow)
+                                .sessionsByOwnTime(
+                                        "visits",
+                                        _ -> Scheduler.EPOCH_MS,
+                                        MINUTE,
+                                        Duration.ofDays(9),
+                                        Aggregate.count())
+                                .results()
+                                .map(_ -> "session")))
+                .containsExactly("session 1");
     }
 
     @Test
     void soDoesARunningWindow() throws IOException {
-        assertThat(answersAround(LEAP_MS, flow -> source(flow)
-                .runningWindow("visits", Windows.tumbling(MINUTE), MINUTE, Aggregate.count())
-                .results()
-                .map(window -> "window of " + window.value()))).containsExactly("window of 1 1");
+        assertThat(answersAround(
+                        LEAP_MS,
+                        flow -> source(flow)
+                                .runningWindow("visits", Windows.tumbling(MINUTE), MINUTE, Aggregate.count())
+                                .results()
+                                .map(window -> "window of " + window.value())))
+                .containsExactly("window of 1 1");
     }
 
     @Test
     void aValueFromALeapExpires() throws IOException {
-        assertThat(answersAround(LEAP_MS, flow -> source(flow)
-                .aggregate("seen", Aggregate.count(), MINUTE)
-                .map(count -> "seen " + count), "a")).containsExactly("seen 1 1", "seen 1 2");
+        assertThat(answersAround(
+                        LEAP_MS,
+                        flow -> source(flow)
+                                .aggregate("seen", Aggregate.count(), MINUTE)
+                                .map(count -> "seen " + count),
+                        "a"))
+                .containsExactly("seen 1 1", "seen 1 2");
     }
 
     @Test
@@ -74,9 +89,12 @@ class AfterLeapTest {
     void aWindowThatOutlastsALeapDoesNotCloseEarly() throws IOException {
         long sizeMs = 10 * LEAP_MS;
         long leftMs = sizeMs - Scheduler.EPOCH_MS % sizeMs;
-        assertThat(answersAround(leftMs - MINUTE.toMillis(), flow -> source(flow)
-                .window("visits", Windows.tumbling(Duration.ofMillis(sizeMs)), Aggregate.count())
-                .map(_ -> "window"))).isEmpty();
+        assertThat(answersAround(
+                        leftMs - MINUTE.toMillis(),
+                        flow -> source(flow)
+                                .window("visits", Windows.tumbling(Duration.ofMillis(sizeMs)), Aggregate.count())
+                                .map(_ -> "window")))
+                .isEmpty();
     }
 
     /// One record comes in the leap, and any others two minutes after the restore.

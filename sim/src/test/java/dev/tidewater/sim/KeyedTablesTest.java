@@ -17,7 +17,9 @@ import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
 import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
@@ -29,8 +31,10 @@ import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -319,5 +323,37 @@ class KeyedTablesTest {
                 .mapToLong(i -> answers.get(i).timestampMs() - sentMs.get(i))
                 .max()
                 .orElseThrow();
+    }
+
+    @Test
+    void aChangeFromALeapKeepsItsPlaceOnceTimeHasBeenSetBack() {
+        World world = world(new Enriching("job", TableTime.loadedFirst(), false), 0);
+        send(world, "rows", "k", "old", 0);
+        Cluster cluster = new Cluster(world);
+        world.scheduler().runFor(20 * SECOND);
+        send(world, "in", "k", "", 0);
+        world.scheduler().runFor(500 * MS);
+        Map<LaneId, Long> firstAhead = new HashMap<>();
+        world.layout().lanes().stream()
+                .filter(lane -> world.layout().stage(lane.stage()).kind() == Stage.Kind.SOURCE)
+                .forEach(lane -> firstAhead.put(lane, world.input(lane).end()));
+        world.scheduler().stepWallClocks(DAY_MS);
+        send(world, "rows", "k", "new", 0);
+        world.scheduler().runFor(5 * SECOND);
+        send(world, "in", "k", "", 0);
+        world.scheduler().runFor(3 * SECOND);
+        world.scheduler().stepWallClocks(-DAY_MS);
+        send(world, "in", "k", "", 0);
+        world.scheduler().runFor(10 * SECOND);
+
+        var accepted =
+                requireNonNull(cluster.leader()).setTimeBack(world.scheduler().wallMs(), firstAhead, Set.of());
+        int before = output(world).size();
+        world.scheduler().runFor(30 * SECOND);
+
+        assertThat(accepted).isCompleted();
+        assertThat(output(world).getFirst()).isEqualTo("old");
+        assertThat(output(world).stream().skip(before)).containsExactly("new", "new");
+        cluster.nodes().forEach(Node::kill);
     }
 }

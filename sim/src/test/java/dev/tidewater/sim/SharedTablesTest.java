@@ -200,6 +200,7 @@ class SharedTablesTest {
             scene.world.scheduler().stepWallClocks(leapMs);
             scene.sendFor(3);
             scene.world.scheduler().stepWallClocks(-leapMs);
+            long rightMs = scene.world.scheduler().wallMs();
             scene.sendFor(10);
             assertThat(scene.problems()).anyMatch(problem -> problem.contains("shared tables cannot change"));
 
@@ -210,6 +211,8 @@ class SharedTablesTest {
             scene.sendFor(10);
             assertThat(accepted).isCompleted();
             scene.assertRightFrom(mendedMs);
+            // By then, rightly stamped changes have replaced all rows of the leap.
+            scene.assertRightFrom(rightMs + 9_000);
         }
     }
 

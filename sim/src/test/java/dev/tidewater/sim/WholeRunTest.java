@@ -2,7 +2,6 @@ package dev.tidewater.sim;
 
 import dev.tidewater.sim.whole.Event;
 import dev.tidewater.sim.whole.WholeRun;
-import dev.tidewater.testing.KnownBug;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;

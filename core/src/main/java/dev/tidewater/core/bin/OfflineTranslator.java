@@ -1,9 +1,9 @@
 package dev.tidewater.core.bin;
-import dev.tidewater.api.graph.OwnTimers;
-import dev.tidewater.api.graph.Node;
-import dev.tidewater.api.graph.Leap;
 
 import dev.tidewater.api.graph.Combination;
+import dev.tidewater.api.graph.Leap;
+import dev.tidewater.api.graph.Node;
+import dev.tidewater.api.graph.OwnTimers;
 import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.LaneId;
@@ -92,8 +92,14 @@ public final class OfflineTranslator implements Exporter.Translator {
     private Item broughtBack(Item item) {
         Leap leap = new Leap(presentMs, leapMs);
         return switch (item) {
-            case Item.Window open when leapt.get(open.operator()) instanceof OwnTimers owner ->
-                new Item.Window(open.operator(), open.key(), open.startMs(), owner.timerWithout(leap, open.closingMs(), open.startMs()), open.total());
+            case Item.Window open
+            when leapt.get(open.operator()) instanceof OwnTimers owner ->
+                new Item.Window(
+                        open.operator(),
+                        open.key(),
+                        open.startMs(),
+                        owner.timerWithout(leap, open.closingMs(), open.startMs()),
+                        open.total());
             case Item.Waiting bridged ->
                 new Item.Waiting(
                         bridged.key(),
@@ -102,11 +108,25 @@ public final class OfflineTranslator implements Exporter.Translator {
                         bridged.offset(),
                         bridged.value(),
                         bridged.envelope());
-            case Item.Timer timer when leapt.get(timer.operator()) instanceof OwnTimers owner ->
-                new Item.Timer(timer.operator(), timer.key(), owner.timerWithout(leap, timer.timeMs(), timer.tag()), timer.tag());
-            case Item.Value cell when leapt.get(cell.operator()) instanceof OwnTimers owner ->
-                new Item.Value(cell.operator(), cell.state(), cell.key(), cell.entry(),
-                        Slice.of(owner.valueWithout(leap, cell.state(), cell.entry().toArray(), cell.value().toArray())));
+            case Item.Timer timer
+            when leapt.get(timer.operator()) instanceof OwnTimers owner ->
+                new Item.Timer(
+                        timer.operator(),
+                        timer.key(),
+                        owner.timerWithout(leap, timer.timeMs(), timer.tag()),
+                        timer.tag());
+            case Item.Value cell
+            when leapt.get(cell.operator()) instanceof OwnTimers owner ->
+                new Item.Value(
+                        cell.operator(),
+                        cell.state(),
+                        cell.key(),
+                        cell.entry(),
+                        Slice.of(owner.valueWithout(
+                                leap,
+                                cell.state(),
+                                cell.entry().toArray(),
+                                cell.value().toArray())));
             case Item.Window _, Item.Value _, Item.Timer _ -> item;
         };
     }

@@ -1,11 +1,10 @@
 package dev.tidewater.core.bridge;
-import dev.tidewater.core.ledger.Rewinds;
-import dev.tidewater.core.ledger.Rollback;
-import java.util.stream.Stream;
 
 import dev.tidewater.api.BridgeTime;
 import dev.tidewater.api.BridgeTime.OwnTimestamps;
 import dev.tidewater.api.graph.Bridging;
+import dev.tidewater.core.ledger.Rewinds;
+import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.model.Formats;
@@ -13,6 +12,7 @@ import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.wire.Origin.Timing;
 import dev.tidewater.core.wire.SourceTime;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The time to which a [Ferry] has taken its lanes, and the times that it writes on its copies.
@@ -22,6 +22,7 @@ final class BridgeClock {
     final AppendOrder appendOrder = new AppendOrder();
 
     final ChangeOrder changeOrder;
+    private final Rollback.@Nullable Ceiling setBack;
     private long timeMs;
     private LateRecords late;
 
@@ -116,7 +117,8 @@ final class BridgeClock {
             return appendOrder.date(partition, record.timestampMs(), passedMs(), presentMs);
         }
         if (isChange(record, stamps) && record.isStampedByBroker()) {
-            return appendOrder.dateChange(partition, unleaptMs(record.timestampMs()), stampOf(record, stamps), presentMs);
+            return appendOrder.dateChange(
+                    partition, unleaptMs(record.timestampMs()), stampOf(record, stamps), presentMs);
         }
         long copyMs = timeOf(stampOf(record, stamps));
         if (!sorts()) {

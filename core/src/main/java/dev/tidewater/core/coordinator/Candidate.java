@@ -169,7 +169,11 @@ final class Candidate {
             LedgerReader.Entry entry;
             for (int count = 0; count < READ_LIMIT && (entry = lane.getValue().next()) != null; count++) {
                 if (entry.record() instanceof Fenced fenced) {
-                    context.fences().add(new Fencer.Fence(lane.getKey(), fenced.writer()), entry.timestampMs(), context.clock().nowMs());
+                    context.fences()
+                            .add(
+                                    new Fencer.Fence(lane.getKey(), fenced.writer()),
+                                    entry.timestampMs(),
+                                    context.clock().nowMs());
                 }
                 if (leader != null) {
                     leader.onEntry(lane.getKey(), entry);

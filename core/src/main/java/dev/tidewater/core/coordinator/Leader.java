@@ -314,7 +314,8 @@ public final class Leader {
     /// Workers have no vote before the fifth format.
     private boolean knowsTime() {
         return context.log().knowsClock()
-                && (context.ledger().state().format() < Formats.FIFTH || context.timekeeper().knowsTime());
+                && (context.ledger().state().format() < Formats.FIFTH
+                        || context.timekeeper().knowsTime());
     }
 
     private boolean refreshLanes() {

@@ -70,7 +70,14 @@ public record Rollback(
     /// @param earlier one from an earlier rollback that still holds, and goes first. That needs format 6.
     /// @param jump only a bridge's lane has one, and no records of its own
     public record Ceiling(
-            long timeMs, long beforeOffset, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Ceiling earlier, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Jump jump) {
+            long timeMs,
+            long beforeOffset,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Ceiling earlier,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Jump jump) {
         /// The earliest that covers an offset and lies below a time.
         @Nullable
         Ceiling below(long stampMs, long offset) {
@@ -80,7 +87,8 @@ public record Rollback(
 
         /// The same, once the offsets from one on may be those of new records.
         public Ceiling before(long offset) {
-            return new Ceiling(timeMs, Math.min(beforeOffset, offset), earlier == null ? null : earlier.before(offset), jump);
+            return new Ceiling(
+                    timeMs, Math.min(beforeOffset, offset), earlier == null ? null : earlier.before(offset), jump);
         }
     }
 

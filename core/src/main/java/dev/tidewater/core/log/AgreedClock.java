@@ -1,7 +1,7 @@
 package dev.tidewater.core.log;
-import java.util.LongSummaryStatistics;
 
 import dev.tidewater.core.model.Clock;
+import java.util.LongSummaryStatistics;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 

@@ -253,7 +253,8 @@ public sealed interface WorkerMessage {
     ///
     /// @param agreedMs the time that a leader last told it, as that has run on since, or 0 if none has
     /// @param steppedBack whether stamps that are in doubt show that a broker's clock has been set back
-    record ClockReading(Writer writer, long wallMs, long agreedMs, boolean steppedBack, List<Doubt> doubts) implements WorkerMessage {}
+    record ClockReading(Writer writer, long wallMs, long agreedMs, boolean steppedBack, List<Doubt> doubts)
+            implements WorkerMessage {}
 
     /// A source's lane waits for a [dev.tidewater.core.wire.Control.Ruling] on records before an offset.
     record Doubt(LaneId lane, long beforeOffset) {}

@@ -1,9 +1,9 @@
 package dev.tidewater.core.table;
-import java.util.LongSummaryStatistics;
 
 import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.model.Clock;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;

@@ -1,9 +1,9 @@
 package dev.tidewater.core.table;
-import dev.tidewater.core.log.AgreedClock;
-import java.util.Optional;
 
+import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.log.Slice;
 import java.util.List;
+import java.util.Optional;
 
 /// Finds in the table log what the shared tables held just before a time, which is what a savepoint keeps of them.
 public final class TableCut {
@@ -30,7 +30,8 @@ public final class TableCut {
     /// Those changes have arrived, whatever their timestamps, and lanes may have seen them.
     public static Optional<TableUpdate> ofLeapt(TableFold all, long timeMs, long presentMs) {
         return all.madeMs() > presentMs + AgreedClock.TOLERANCE_MS
-                ? Optional.of(TableUpdate.whole(TableUpdate.Made.TIMELESS, 0, all.state().cutAt(timeMs)))
+                ? Optional.of(TableUpdate.whole(
+                        TableUpdate.Made.TIMELESS, 0, all.state().cutAt(timeMs)))
                 : Optional.empty();
     }
 

@@ -103,7 +103,8 @@ class ChangeOfLeaderTest {
     void aNewLeaderOutvotesOneBrokerByWhatItHeardAsAStandby() {
         rig.coordinators.remove(rig.leader());
         rig.coordinators.forEach((standby, log) -> {
-            standby.onMessage(new WorkerMessage.ClockReading(rig.writer("w0").writer, rig.clock.wallMs(), rig.clock.wallMs(), false, List.of()));
+            standby.onMessage(new WorkerMessage.ClockReading(
+                    rig.writer("w0").writer, rig.clock.wallMs(), rig.clock.wallMs(), false, List.of()));
             log.knowsOneBroker = true;
             log.clockOffsetMs = -45_000;
         });

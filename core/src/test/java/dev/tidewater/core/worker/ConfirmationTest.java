@@ -17,7 +17,8 @@ class ConfirmationTest {
     private record Echo(String name) implements Job {
         @Override
         public void define(Flow flow, Params params) {
-            flow.source("in", Codecs.strings(), Codecs.strings(), Partitioning.JAVA).sink("out", Codecs.strings());
+            flow.source("in", Codecs.strings(), Codecs.strings(), Partitioning.JAVA)
+                    .sink("out", Codecs.strings());
         }
     }
 

@@ -1,14 +1,9 @@
 package dev.tidewater.node.job;
 
-import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.model.Topic;
+import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.kafka.BlockingLog;
-import dev.tidewater.kafka.Durability;
-import dev.tidewater.kafka.FenceSelfTest;
-import dev.tidewater.kafka.TopicSetup;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.UserError;
-import dev.tidewater.core.log.AgreedClock;
 
 /// The time for a command that has no leader to ask. It has two clocks to go by: its own machine's and a broker's.
 public record CommandClock(long brokerAheadMs) {
@@ -36,7 +31,8 @@ public record CommandClock(long brokerAheadMs) {
     public long presentMs() {
         if (!AgreedClock.agree(brokerAheadMs, 0)) {
             throw new UserError("A broker's clock is %d s %s this machine's. Set the wrong one right, and try again."
-                    .formatted(Math.round(Math.abs(brokerAheadMs) / 1000.0), brokerAheadMs > 0 ? "ahead of" : "behind"));
+                    .formatted(
+                            Math.round(Math.abs(brokerAheadMs) / 1000.0), brokerAheadMs > 0 ? "ahead of" : "behind"));
         }
         return System.currentTimeMillis() + brokerAheadMs;
     }

@@ -180,7 +180,11 @@ public final class JobCreation {
                 try {
                     starts.put(
                             source.bridgedTopic(),
-                            startsOf(graph.name(), source.bridgedTopic(), source.bridging().start(), topics));
+                            startsOf(
+                                    graph.name(),
+                                    source.bridgedTopic(),
+                                    source.bridging().start(),
+                                    topics));
                 } catch (LogGapException e) {
                     throw new UserError(
                             "The job reads an existing topic, but " + e.getMessage() + ". Create it first.", e);

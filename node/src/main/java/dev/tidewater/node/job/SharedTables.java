@@ -1,5 +1,4 @@
 package dev.tidewater.node.job;
-import java.util.Optional;
 
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
@@ -20,6 +19,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;

@@ -1,5 +1,4 @@
 package dev.tidewater.node.migration;
-import dev.tidewater.node.job.CommandClock;
 
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.core.ledger.Checkpoint;
@@ -22,6 +21,7 @@ import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.UserError;
+import dev.tidewater.node.job.CommandClock;
 import dev.tidewater.node.job.JobRecord;
 import dev.tidewater.node.job.JobWrites;
 import dev.tidewater.node.job.MigrationGate;

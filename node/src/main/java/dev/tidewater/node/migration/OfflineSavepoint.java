@@ -1,5 +1,4 @@
 package dev.tidewater.node.migration;
-import dev.tidewater.node.job.CommandClock;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
@@ -27,6 +26,7 @@ import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.job.CleanStop;
+import dev.tidewater.node.job.CommandClock;
 import dev.tidewater.node.job.JobRecord;
 import dev.tidewater.node.job.SavepointSeal;
 import dev.tidewater.node.job.StoreToken;
@@ -84,11 +84,7 @@ public final class OfflineSavepoint {
             demandNothingPassed(layout, topics, ends);
             List<JobVersion> upgrades = stored.cluster().upgrades();
             OfflineCut cut = new OfflineCut(
-                    version -> layout.of(version, versions.graph(version)),
-                    upgrades,
-                    ledgers,
-                    ends,
-                    presentMs);
+                    version -> layout.of(version, versions.graph(version)), upgrades, ledgers, ends, presentMs);
             if (cut.isBetweenVersions()) {
                 throw new UserError("An upgrade has begun in only some of the job's lanes." + ADVICE);
             }

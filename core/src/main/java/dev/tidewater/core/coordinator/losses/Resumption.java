@@ -211,27 +211,34 @@ final class Resumption {
         if (stage.kind() == Stage.Kind.BRIDGE) {
             return jump() instanceof Rollback.Jump jump ? new Rollback.Ceiling(presentMs, 0, null, jump) : null;
         }
-        Rollback.Ceiling last = lane.ledger().format() >= Formats.SIXTH ? present.before(number).rewinds().lastCeiling() : null;
+        Rollback.Ceiling last = lane.ledger().format() >= Formats.SIXTH
+                ? present.before(number).rewinds().lastCeiling()
+                : null;
         Rollback.Ceiling kept = last != null && (damage.hasGoneBack(input) || damage.followsUnknown())
                 ? last.before(damage.survivedTo(input, points, remains))
                 : last;
-        if (damage.leaps().anyMatch(leap -> stage.kind() == Stage.Kind.EXCHANGE || leap.partition().equals(input))) {
+        if (damage.leaps()
+                .anyMatch(leap ->
+                        stage.kind() == Stage.Kind.EXCHANGE || leap.partition().equals(input))) {
             return new Rollback.Ceiling(presentMs + Log.SKEW_MS, remains.end(input), kept, null);
         }
         return last == null || last.equals(kept)
                 ? last
-                : new Rollback.Ceiling(presentMs + Log.SKEW_MS, Math.min(last.beforeOffset(), remains.end(input)), kept, null);
+                : new Rollback.Ceiling(
+                        presentMs + Log.SKEW_MS, Math.min(last.beforeOffset(), remains.end(input)), kept, null);
     }
 
     /// Null unless some lane shows both sides of a leap.
     private Rollback.@Nullable Jump jump() {
         return damage.leaps()
-                .filter(leap -> leap.landmark().offset() > 0 && leap.landmark().offset() < remains.end(leap.partition()))
+                .filter(leap ->
+                        leap.landmark().offset() > 0 && leap.landmark().offset() < remains.end(leap.partition()))
                 .map(leap -> new Rollback.Jump(
                         remains.stampMs(leap.partition(), leap.landmark().offset() - 1),
                         remains.stampMs(leap.partition(), leap.landmark().offset())))
                 .filter(each -> each.fromMs() <= presentMs && each.toMs() > presentMs)
-                .reduce((one, other) -> new Rollback.Jump(Math.max(one.fromMs(), other.fromMs()), Math.min(one.toMs(), other.toMs())))
+                .reduce((one, other) ->
+                        new Rollback.Jump(Math.max(one.fromMs(), other.fromMs()), Math.min(one.toMs(), other.toMs())))
                 .orElse(null);
     }
 

@@ -1,5 +1,4 @@
 package dev.tidewater.core.coordinator.runtime;
-import java.util.List;
 
 import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.log.Appender;
@@ -11,6 +10,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Signer;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -134,8 +134,7 @@ public final class Timekeeper {
         }
         if (agreed.brokersAt(presentMs) == 0) {
             return isOnCourse(presentMs)
-                    || (hasBrokerSteppedBack
-                            && agreed.brokersMs().allMatch(brokerMs -> brokerMs < presentMs));
+                    || (hasBrokerSteppedBack && agreed.brokersMs().allMatch(brokerMs -> brokerMs < presentMs));
         }
         if (!agreed.brokersMs().allMatch(agreed::mayBeOneMachines)) {
             return false;
@@ -183,7 +182,8 @@ public final class Timekeeper {
         Dispute open = dispute != null ? dispute : new Dispute(nowMs, new TreeMap<>(), new TreeMap<>());
         dispute = open;
         lanes.forEach(lane -> open.probed().putIfAbsent(lane, appenderOf(lane).appended()));
-        log.clockOffsetsMs().forEach((id, offsetMs) -> open.brokersMs().putIfAbsent(id, own.wallMs() + offsetMs - nowMs));
+        log.clockOffsetsMs()
+                .forEach((id, offsetMs) -> open.brokersMs().putIfAbsent(id, own.wallMs() + offsetMs - nowMs));
     }
 
     private void noteMendedClock(Dispute ended, long presentMs) {
@@ -247,6 +247,7 @@ public final class Timekeeper {
                         .formatted(
                                 each.getKey(),
                                 Math.round(Math.abs(each.getValue() - presentMs) / 1000.0),
-                                each.getValue() > presentMs ? "ahead of" : "behind", advice));
+                                each.getValue() > presentMs ? "ahead of" : "behind",
+                                advice));
     }
 }

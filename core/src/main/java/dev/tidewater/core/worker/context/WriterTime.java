@@ -1,5 +1,4 @@
 package dev.tidewater.core.worker.context;
-import org.jspecify.annotations.Nullable;
 
 import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.log.Log;
@@ -12,6 +11,7 @@ import dev.tidewater.core.model.Writer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /// A writer's [AgreedClock], and what passes between the writer and the leader about the time.
 public final class WriterTime {
@@ -88,7 +88,8 @@ public final class WriterTime {
         long intervalMs = told == null ? FIRST_READINGS_INTERVAL_MS : READING_INTERVAL_MS;
         if (!doubts.isEmpty() || nowMs - sentMs >= intervalMs) {
             if (isUnderstood.getAsBoolean()) {
-                link.sendToAll(new WorkerMessage.ClockReading(writer, own.wallMs(), agreed.peersMs(0), hasSeenStepBack, List.copyOf(doubts)));
+                link.sendToAll(new WorkerMessage.ClockReading(
+                        writer, own.wallMs(), agreed.peersMs(0), hasSeenStepBack, List.copyOf(doubts)));
             }
             doubts.clear();
             hasSeenStepBack = false;

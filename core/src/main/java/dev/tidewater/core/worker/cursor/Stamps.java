@@ -156,7 +156,8 @@ final class Stamps implements AutoCloseable {
             long timeMs = corrects || (rules == Rules.FIFTH && isAhead(record, largestMs))
                     ? timeOf(record, largestMs, corrects)
                     : record.timestampMs();
-            if (rewinds.ceilingBelow(timeMs, record.offset()) instanceof Rollback.Ceiling(long topMs, long before, var _, var _)) {
+            if (rewinds.ceilingBelow(timeMs, record.offset())
+                    instanceof Rollback.Ceiling(long topMs, long before, var _, var _)) {
                 timeMs = forCeilings.nextSoundMs(record.offset(), new Control.Ruling(topMs, before));
             }
             if (timeMs == UNKNOWN) {
@@ -291,7 +292,9 @@ final class Stamps implements AutoCloseable {
         if (vouchedMs == 0) {
             return;
         }
-        if (corrects && !isBrokerBehind && steps.mayEndWrong(vouchedMs, context.time().mendedClock())) {
+        if (corrects
+                && !isBrokerBehind
+                && steps.mayEndWrong(vouchedMs, context.time().mendedClock())) {
             if (!hasFreshStamp(record)) {
                 return;
             }
