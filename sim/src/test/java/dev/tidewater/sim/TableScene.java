@@ -125,6 +125,10 @@ final class TableScene implements AutoCloseable {
         world.scheduler().runFor(seconds * SECOND);
     }
 
+    List<Long> totals() {
+        return out.records().stream().map(TableScene::valueOf).toList();
+    }
+
     long unanswered() {
         return sent - out.records().size();
     }

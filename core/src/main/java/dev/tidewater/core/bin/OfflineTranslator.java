@@ -92,13 +92,12 @@ public final class OfflineTranslator implements Exporter.Translator {
     private Item broughtBack(Item item) {
         Leap leap = new Leap(presentMs, leapMs);
         return switch (item) {
-            case Item.Window open
-            when leapt.get(open.operator()) instanceof OwnTimers owner ->
+            case Item.Window open ->
                 new Item.Window(
                         open.operator(),
                         open.key(),
                         open.startMs(),
-                        owner.timerWithout(leap, open.closingMs(), open.startMs()),
+                        timerMs(leap, open.operator(), open.closingMs(), open.startMs()),
                         open.total());
             case Item.Waiting bridged ->
                 new Item.Waiting(
@@ -108,27 +107,27 @@ public final class OfflineTranslator implements Exporter.Translator {
                         bridged.offset(),
                         bridged.value(),
                         bridged.envelope());
-            case Item.Timer timer
-            when leapt.get(timer.operator()) instanceof OwnTimers owner ->
+            case Item.Timer timer ->
                 new Item.Timer(
                         timer.operator(),
                         timer.key(),
-                        owner.timerWithout(leap, timer.timeMs(), timer.tag()),
+                        timerMs(leap, timer.operator(), timer.timeMs(), timer.tag()),
                         timer.tag());
-            case Item.Value cell
-            when leapt.get(cell.operator()) instanceof OwnTimers owner ->
-                new Item.Value(
-                        cell.operator(),
-                        cell.state(),
-                        cell.key(),
-                        cell.entry(),
-                        Slice.of(owner.valueWithout(
-                                leap,
-                                cell.state(),
-                                cell.entry().toArray(),
-                                cell.value().toArray())));
-            case Item.Window _, Item.Value _, Item.Timer _ -> item;
+            case Item.Value cell -> {
+                OwnTimers owner = leapt.get(cell.operator());
+                if (owner == null) {
+                    yield cell;
+                }
+                byte[] value = owner.valueWithout(
+                        leap, cell.state(), cell.entry().toArray(), cell.value().toArray());
+                yield new Item.Value(cell.operator(), cell.state(), cell.key(), cell.entry(), Slice.of(value));
+            }
         };
+    }
+
+    private long timerMs(Leap leap, String operator, long timeMs, long tag) {
+        OwnTimers owner = leapt.get(operator);
+        return owner == null ? timeMs : owner.timerWithout(leap, timeMs, tag);
     }
 
     /// A record's bin and rank stand in for its partition and offset.
