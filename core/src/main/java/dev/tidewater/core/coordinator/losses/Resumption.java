@@ -209,7 +209,8 @@ final class Resumption {
         Stage stage = damage.layout().stage(lane.id().stage());
         Partition input = stage.partition(lane.id().index());
         if (stage.kind() == Stage.Kind.BRIDGE) {
-            return jump() instanceof Rollback.Jump jump ? new Rollback.Ceiling(presentMs, 0, null, jump) : null;
+            Rollback.Jump jump = jump();
+            return jump != null ? new Rollback.Ceiling(presentMs, 0, null, jump) : null;
         }
         Rollback.Ceiling last = lane.ledger().format() >= Formats.SIXTH
                 ? present.before(number).rewinds().lastCeiling()

@@ -84,10 +84,12 @@ final class ClockSteps {
         for (int index = 0; index < steps.size(); index = Math.max(index + 1, unused)) {
             Step step = steps.get(index);
             List<Step> before = steps.subList(unused, index).reversed();
-            if (mended != null
-                    && AgreedClock.agree(step.byMs(), -mended.aheadMs())
-                    && AgreedClock.agree(step.toMs(), mended.atMs())
-                    && startOf(before, mended.aheadMs()) instanceof Step start) {
+            Step start = mended != null
+                            && AgreedClock.agree(step.byMs(), -mended.aheadMs())
+                            && AgreedClock.agree(step.toMs(), mended.atMs())
+                    ? startOf(before, mended.aheadMs())
+                    : null;
+            if (mended != null && start != null) {
                 found.add(between(start, step, mended.aheadMs()));
                 unused = index + 1;
             } else if (isBack(step)) {

@@ -170,9 +170,8 @@ final class Stamps implements AutoCloseable {
     }
 
     private long timeOf(LogRecord record, long largestMs, boolean corrects) {
-        Settler own = settlerIn(record) instanceof Settler said && !(said.control() instanceof Control.Correction)
-                ? said
-                : null;
+        Settler said = settlerIn(record);
+        Settler own = said != null && said.control() instanceof Control.Correction ? null : said;
         Settler settler = own != null ? own : settlerOf(record, largestMs, corrects);
         if (settler == null) {
             return UNKNOWN;
