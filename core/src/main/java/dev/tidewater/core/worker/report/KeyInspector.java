@@ -83,7 +83,7 @@ public final class KeyInspector {
             endMs = Math.min(endMs, copy.timeMs());
             SourceOrder order = copy.cursor.order();
             stampMs = Math.min(stampMs, order.waits() ? order.stampMs() : Long.MIN_VALUE);
-            boolean isBehind = isOfExchange || order.waits()
+            boolean isBehind = (isOfExchange || order.waits())
                     ? holding.frontierMs() <= presentMs
                     : !isBridged && holding.frontierMs() < presentMs;
             awaitedMs = isBehind ? presentMs : Long.MAX_VALUE;
