@@ -16,7 +16,7 @@ later plan can use its bins. This deleted the forced commit and `Member.burdenUn
 **Seen.** In one [light run of M3](busy-bins.md#whole-runs) on a starved machine, `status` said for about 45 s that capacity was short, while steps went on slowly. The drain then ended.
 The change was not timed by itself.
 
-**Price.** A drain can now wait for ever, and so can the bins of a worker that wants to stop. The lag of a slow broker looks like a lack of capacity too.
+**Price.** A drain now waits for as long as [no worker has room](bugs/J-22.md), and so do the bins of a worker that wants to stop. The lag of a slow broker looks like a lack of capacity too.
 
 ## Steps and their limits in 0.5.0
 

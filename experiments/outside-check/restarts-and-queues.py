@@ -3,6 +3,7 @@
 
 With `clocks`, each broker's clock is ahead in turn, and then each is killed and started. With `cut`, a broker is paused again and
 again, which resembles a queue of new connections, while a worker is cut off from another broker.
+With `stay`, a worker stays cut off from a broker, and must get bins only once it reaches that again.
 It exits with 1 if a confirmed record is lost, that worker is not evicted, the job does not recover, or `verify` fails.
 Its arguments are an unpacked release and those faults. It needs confluent_kafka, and what all-faults.py needs.
 """
@@ -79,6 +80,17 @@ def cut_beside_pauses():
     say(f"{max(evictions())}\nThe largest lag was {max(lags)} ms.")
 
 
+def stay_cut_off():
+    bins = lambda: [worker["bins"] for worker in (cluster.api("status") or {}).get("workers", []) if worker["name"] == "worker-1"]
+    with cluster.cut("worker-1", ["broker-1"], ["in", "out"]):
+        expect("the worker that is cut off has no bins", lambda: bins() == [0])
+        plans = cluster.command("plan", "list").stdout.count("\n")
+        if wait_for(lambda: any(bins()), 45) or cluster.command("plan", "list").stdout.count("\n") > plans:
+            sys.exit(f"It was offered bins while it was cut off. The logs are in {folder}")
+        expect("status names the broker", lambda: "cannot reach the broker at" in cluster.command("status").stdout)
+    expect("it has bins again", lambda: any(bins()))
+
+
 isolate()
 folder, confirmed, is_over = Path(tempfile.mkdtemp(prefix="restarts-and-queues-")), set(), threading.Event()
 cluster = Cluster(Path(sys.argv[1]).resolve(), folder, {"durability": "replicated", "bins": 24, "standbys": 0})
@@ -95,7 +107,7 @@ try:
     (counter := threading.Thread(target=produce, daemon=True)).start()
     expect("events arrive", lambda: any(worker["eventsPerSecond"] for worker in (cluster.api("status") or {}).get("workers", [])))
     for fault in sys.argv[2:]:
-        {"clocks": set_clocks_back, "cut": cut_beside_pauses}[fault]()
+        {"clocks": set_clocks_back, "cut": cut_beside_pauses, "stay": stay_cut_off}[fault]()
         expect("the job has recovered", is_well)
     if cluster.kill("load"):
         sys.exit(f"The load has stopped. The logs are in {folder}")

@@ -66,6 +66,7 @@ public final class Member {
     private boolean evicted;
     private boolean isLeftOver;
     private long shunnedUntilMs;
+    private long fullUntilMs = NEVER;
 
     private long lostLinkMs = NEVER;
 
@@ -346,6 +347,15 @@ public final class Member {
 
     public boolean isShunned(long nowMs) {
         return nowMs < shunnedUntilMs;
+    }
+
+    /// Keeps drains from choosing it for a while, after it had no capacity for one.
+    public void markFullUntil(long timeMs) {
+        fullUntilMs = timeMs;
+    }
+
+    public boolean isFull(long nowMs) {
+        return nowMs < fullUntilMs;
     }
 
     void forgetTerm() {

@@ -233,7 +233,8 @@ public final class Roster {
         return preferring(connected, member -> !member.isSluggish() && !isDemoted(member));
     }
 
-    private static List<Member> preferring(List<Member> all, Predicate<Member> isBetter) {
+    /// The better ones, or all if none is.
+    public static List<Member> preferring(List<Member> all, Predicate<Member> isBetter) {
         List<Member> better = all.stream().filter(isBetter).toList();
         return better.isEmpty() ? all : better;
     }

@@ -75,6 +75,8 @@ public final class Move {
     /// Since when the destination is to give the bins only its spare time, or null.
     private @Nullable Long setAsideMs;
 
+    private boolean isGivenUp;
+
     private Phase phase = Phase.QUEUED;
     /// Whether its plan's time has come for it. Until then it only copies ahead.
     private boolean mayCommit;
@@ -329,6 +331,8 @@ public final class Move {
             rollBack(to.worker() + " is slow");
         } else if (isOptional() && lacksCapacity && catchUp.hasStalled(clock.nowMs())) {
             rollBack(to.worker() + " cannot keep up with the bins");
+        } else if (isGivenUp) {
+            detour();
         } else if (isHeldUpTooLong(bins)) {
             rollBack("an earlier move of its bins had not ended in time");
         } else if (!unfollowed.isEmpty()) {
@@ -424,6 +428,28 @@ public final class Move {
 
     boolean lacksCapacity() {
         return lacksCapacity && phase == Phase.COPYING;
+    }
+
+    /// Whether the leader would plan its bins again at once if it were rolled back.
+    boolean mayDetour() {
+        Member source = roster.find(step.from());
+        return (plan.kind() == Plan.Kind.DRAIN || plan.kind() == Plan.Kind.LEAVE)
+                && cluster.plan(planId).isDue(clock.wallMs())
+                && source != null
+                && roster.isEmptying(source);
+    }
+
+    /// Has it rolled back at its next turn, unless it is committed. See [Detours].
+    void giveUp() {
+        isGivenUp = true;
+    }
+
+    boolean isGivenUp() {
+        return isGivenUp;
+    }
+
+    void detour() {
+        rollBack(step.to().worker() + " has no capacity for the bins");
     }
 
     boolean isSetAside() {

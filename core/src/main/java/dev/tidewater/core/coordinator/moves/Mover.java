@@ -54,6 +54,7 @@ public final class Mover {
     private final Roster roster;
     private final Loads loads;
     private final MoveBudget budget;
+    private final Detours detours;
     private final Clock clock;
     /// By plan and step, until each one's end has been read back.
     private final SortedMap<Long, SortedMap<Integer, Move>> moves = new TreeMap<>();
@@ -82,6 +83,7 @@ public final class Mover {
         this.roster = roster;
         this.loads = loads;
         this.budget = budget;
+        this.detours = new Detours(roster, loads);
         this.clock = clock;
     }
 
@@ -149,6 +151,9 @@ public final class Mover {
                 start(move, true, plan.isDue(wallMs));
             } else if (plan.state() == Plan.State.CANCELLED) {
                 move.rollBack("the plan was cancelled");
+                record(move);
+            } else if (move.isGivenUp()) {
+                move.detour();
                 record(move);
             } else if (!mayCopy) {
                 move.waitFor(move.whyNotDue());
@@ -255,12 +260,14 @@ public final class Mover {
         List<Lane> ended = new ArrayList<>();
         copying.clear();
         countUnderWay();
+        detours.review(active, clock.nowMs()).forEach(this::giveUp);
         for (Move move : active) {
             if (move.lane().isSettled() && !move.isResting()) {
                 boolean wasAssigned = move.phase() == Move.Phase.ASSIGNED;
                 move.advance(mayEvict, budget.handoffWaitsFor(move.step(), isHurried(move)), active);
                 if (!wasAssigned && move.phase() == Move.Phase.ASSIGNED) {
                     budget.payForHandoff(move.step());
+                    detours.onCommitted(move);
                 }
             }
             if (move.phase() == Move.Phase.ENDED) {
@@ -274,6 +281,12 @@ public final class Mover {
         active.removeIf(move -> move.phase() == Move.Phase.ENDED);
         trySetAsideAgain();
         return ended;
+    }
+
+    private void giveUp(Member full) {
+        pending()
+                .filter(move -> move.step().to().equals(full.slot()) && move.mayDetour())
+                .forEach(Move::giveUp);
     }
 
     /// A destination that cannot carry all of its steps may carry some, so it tries them one at a time, in turn.

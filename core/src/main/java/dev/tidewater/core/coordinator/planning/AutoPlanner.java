@@ -115,7 +115,7 @@ public final class AutoPlanner {
         }
         String worker = first.get().worker();
         emptiedMs.put(worker, nowMs);
-        List<Member> takers = survey.takers(worker);
+        List<Member> takers = Roster.preferring(survey.takers(worker), taker -> !taker.isFull(nowMs));
         if (takers.isEmpty()) {
             return false;
         }

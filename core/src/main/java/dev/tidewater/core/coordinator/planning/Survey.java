@@ -69,9 +69,7 @@ public final class Survey {
         List<Member> takers = roster.takers().stream()
                 .filter(taker -> !taker.worker().equals(except))
                 .toList();
-        List<Member> trusted =
-                takers.stream().filter(taker -> !taker.isShunned(clock.nowMs())).toList();
-        return trusted.isEmpty() ? takers : trusted;
+        return Roster.preferring(takers, taker -> !taker.isShunned(clock.nowMs()));
     }
 
     /// The highest plan whose steps a lane still remembers, or 0. The cluster's ledger may have lost that plan, and a

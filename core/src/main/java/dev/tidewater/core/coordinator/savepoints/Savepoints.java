@@ -533,6 +533,16 @@ public final class Savepoints {
                     .forEach(topic -> problems.add("the final savepoint waits for the bridge of " + topic
                             + ", which has a backlog or an open transaction"));
         }
+        if (last != null && last.stops() && last.state() == State.SAVING && book.stoppedMs() == 0) {
+            long reachedMs = Math.min(last.timeMs(), clock.wallMs() - PATIENCE_MS);
+            lanes.bridgeTimesMs().forEach((topic, timeMs) -> {
+                if (timeMs > 0 && timeMs < reachedMs) {
+                    problems.add(("the final savepoint waits for the bridge of %s, which is %d s short of its time;"
+                                    + " output that gets there sooner stops, unless you give `tidewater savepoint cancel`")
+                            .formatted(topic, Math.ceilDiv(last.timeMs() - timeMs, 1000)));
+                }
+            });
+        }
         if (undeleted != null && book.expired().isPresent()) {
             problems.add(undeleted);
         }

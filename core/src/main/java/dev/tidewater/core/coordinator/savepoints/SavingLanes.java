@@ -213,6 +213,14 @@ final class SavingLanes {
                 .ledger();
     }
 
+    /// The logical time that each bridge has recorded, by its topic.
+    Map<String, Long> bridgeTimesMs() {
+        Map<String, Long> timesMs = new TreeMap<>();
+        bridges.forEach(lane -> timesMs.merge(
+                layout.stage(lane.id().stage()).topic(), lane.ledger().bridged().timeMs(), Math::min));
+        return timesMs;
+    }
+
     Backlogs backlogs() {
         return new Backlogs(layout, log, this::copiedBy);
     }

@@ -98,6 +98,35 @@ class ReliefTest {
     }
 
     @Test
+    void aDrainGoesRoundAWorkerThatHasNoRoomOnceAnotherHas() {
+        rig.writer("w1").lagMs = 5_000;
+        rig.run(2_000);
+        int bins = rig.worker("w0").bins();
+        rig.await(rig.leader().drain("w0"));
+        rig.run(40_000);
+        rig.startWriter("w2").diskBytes = 1L << 40;
+        rig.run(60_000);
+
+        assertThat(rig.worker("w0").bins()).isZero();
+        assertThat(rig.worker("w2").bins()).isEqualTo(bins);
+    }
+
+    @Test
+    void workersThatHaveNoRoomDoNotPassADrainRound() {
+        rig.writer("w1").behindMs = 5_000L;
+        rig.await(rig.leader().drain("w0"));
+        rig.startWriter("w2").copies = false;
+        rig.writer("w2").diskBytes = 1L << 40;
+        rig.writer("w2").behindMs = 5_000L;
+        rig.run(180_000);
+
+        assertThat(rig.leader().moves())
+                .filteredOn(step -> step.state() == Step.State.ROLLED_BACK)
+                .isNotEmpty()
+                .allMatch(step -> step.detail().equals("w1 has no capacity for the bins"));
+    }
+
+    @Test
     void anOverloadedWorkerGetsNoStepAndThenOneAtATime() {
         StubWriter taker = rig.writer("w1");
         taker.lagMs = 5_000;
