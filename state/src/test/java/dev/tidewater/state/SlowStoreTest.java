@@ -13,7 +13,6 @@ import dev.tidewater.core.state.StateBackend.Urgency;
 import dev.tidewater.state.format.StoreFile;
 import dev.tidewater.state.io.ReleasedException;
 import dev.tidewater.state.store.StoreClient;
-import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -80,26 +79,37 @@ class SlowStoreTest extends OnFakeTime {
 
     /// Each request takes the store 20 ms, one after the other.
     @Test
-    @KnownBug(id = "K2-20", failsWith = "the requests until a backlog has its cells")
     void aColdStartUnderLoadAsksLittleMoreOfTheStoreThanOneWhoseInputIsHeldBack() throws IOException {
         Driver a = boot(disk, 32 * MIB);
         CheckpointId id = a.checkpoint(List.of(a.filled(0, CELLS, 1_000)));
         store.requestBytes = MIB;
         store.whileReading = () -> time.skip(20);
 
-        long heldBack = requestsOfAColdStart(id, true);
-        long loaded = requestsOfAColdStart(id, false);
+        long heldBack = requestsOfAColdStart(id, CELLS / 10, true);
+        long loaded = requestsOfAColdStart(id, CELLS / 10, false);
 
         assertThat(loaded).as("the requests until a backlog has its cells").isLessThanOrEqualTo(heldBack * 5 / 4);
     }
 
-    /// The backlog needs one cell in ten.
-    private long requestsOfAColdStart(CheckpointId id, boolean isHeldBack) throws IOException {
+    @Test
+    void aFewCellsStillGoAheadOfALongCopy() throws IOException {
+        Driver a = boot(disk, 32 * MIB);
+        CheckpointId id = a.checkpoint(List.of(a.filled(0, CELLS, 1_000)));
+        store.requestBytes = MIB;
+        store.whileReading = () -> time.skip(100);
+
+        assertThat(requestsOfAColdStart(id, 20, false) - requestsOfAColdStart(id, 20, true))
+                .as("the reads of single cells")
+                .isGreaterThan(15);
+    }
+
+    /// The backlog needs so many cells, each tenth one.
+    private long requestsOfAColdStart(CheckpointId id, int cells, boolean isHeldBack) throws IOException {
         store.reads = 0;
         Driver taker = boot(new FakeFiles(), 32 * MIB);
         BinState bin = taker.restore(id, 0, Urgency.NOW);
         taker.await(() -> !isHeldBack || bin.isWarm());
-        int[] needed = IntStream.range(0, CELLS / 10).map(i -> 10 * i).toArray();
+        int[] needed = IntStream.range(0, cells).map(i -> 10 * i).toArray();
         IntStream.of(needed).forEach(key -> bin.get(Driver.key(key), new ByteWriter()));
         IntStream.of(needed).forEach(key -> assertThat(taker.get(bin, key)).isEqualTo(Driver.value(key, 1_000)));
         long requests = store.reads;

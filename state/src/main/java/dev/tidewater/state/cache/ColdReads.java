@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 /// charged before it is read. Those that come from the store have an account of their own, of the same size, so that
 /// a store that hangs does not stop local reads.
 final class ColdReads {
-    private record Read(CachedBin bin, int hash, Slice key, int ticket) {
+    /// @param copy the one that was bringing the bin to the disk when the read began
+    private record Read(CachedBin bin, int hash, Slice key, int ticket, @Nullable RestoreCopy copy) {
         /// With the objects that carry it.
         int bytes() {
             return key.length() + 128;
@@ -86,7 +87,8 @@ final class ColdReads {
     private final Queue<Read> queue = new ConcurrentLinkedQueue<>();
     private final AtomicInteger waiting = new AtomicInteger();
     private final AtomicInteger readers = new AtomicInteger();
-    /// Reads that wait for the first part of a restore.
+    private final AtomicInteger storeReads = new AtomicInteger();
+    /// Reads that wait for a restore's copy, or for its first part.
     private final Map<RestoreCopy, List<Read>> heldBack = new LinkedHashMap<>();
 
     private int lastTicket;
@@ -126,16 +128,20 @@ final class ColdReads {
 
     /// Returns the ticket with which the answer comes to [CachedBin#onFetched].
     int start(CachedBin bin, int hash, byte[] key) {
-        Read read = new Read(bin, hash, Slice.of(key), ++lastTicket);
-        askedBytes.addAndGet(read.bytes());
         RestoreCopy copy = bin.copy();
+        Read read = new Read(bin, hash, Slice.of(key), ++lastTicket, copy);
+        askedBytes.addAndGet(read.bytes());
         if (copy != null && copy.holdsReadsBack()) {
-            heldBack.computeIfAbsent(copy, _ -> new ArrayList<>()).add(read);
+            holdBack(read, copy);
         } else {
             enqueue(read);
         }
         jobs.wake();
         return lastTicket;
+    }
+
+    private void holdBack(Read read, RestoreCopy copy) {
+        heldBack.computeIfAbsent(copy, _ -> new ArrayList<>()).add(read);
     }
 
     private void enqueue(Read read) {
@@ -278,12 +284,33 @@ final class ColdReads {
             outcome = Outcome.AGAIN;
         }
         if (outcome != Outcome.SERVED) {
-            jobs.start(StoreUse.AWAITED, 0, () -> switch (tryRead(read, true)) {
-                case SERVED -> Jobs.DONE;
-                case AGAIN -> 0;
-                case NO_ROOM -> REST_NS;
+            long sinceMs = jobs.clock.nowMs();
+            storeReads.incrementAndGet();
+            jobs.start(StoreUse.AWAITED, 0, () -> {
+                long nextNs = serveFromStore(read, sinceMs);
+                if (nextNs == Jobs.DONE) {
+                    storeReads.decrementAndGet();
+                }
+                return nextNs;
             });
         }
+    }
+
+    /// One step of a job.
+    private long serveFromStore(Read read, long sinceMs) throws IOException {
+        RestoreCopy copy = read.copy();
+        if (copy != null && copy.overtakes(storeReads.get(), jobs.clock.nowMs() - sinceMs)) {
+            jobs.post(() -> {
+                holdBack(read, copy);
+                jobs.wake(); // The copy may have ended meanwhile.
+            });
+            return Jobs.DONE;
+        }
+        return switch (tryRead(read, true)) {
+            case SERVED -> Jobs.DONE;
+            case AGAIN -> 0;
+            case NO_ROOM -> REST_NS;
+        };
     }
 
     /// Any tree will do: they differ on this cell only if it has been written, and then the answer is ignored.

@@ -28,6 +28,9 @@ public final class Copier {
     /// An urgent copy goes in parts of about this size, so that several downloads can share one file.
     private static final int PART_BYTES = 2 << 20;
 
+    /// Small reads overlap, so about this many together cost what one request of a download does.
+    private static final int READS_PER_REQUEST = 8;
+
     private static final int LEAST_CHUNK_BYTES = 16 << 10;
     /// Waits are short, so that a change of rate or urgency soon takes effect.
     private static final long LONGEST_WAIT_NS = 20_000_000;
@@ -114,6 +117,13 @@ public final class Copier {
         }
     }
 
+    /// Whether the rest of the urgent copies would take the store less time than so many reads of single cells.
+    synchronized boolean endsSoonerThan(int reads) {
+        long leftBytes = running.stream().filter(Copy::isUrgent).count() * PART_BYTES
+                + waiting.stream().filter(Copy::isUrgent).mapToLong(copy -> copy.leftBytes).sum();
+        return leftBytes < (long) reads * store.requestBytes() / READS_PER_REQUEST;
+    }
+
     /// Takes note that a copy's use has changed.
     void reconsider() {
         queue.reconsider();
@@ -132,8 +142,9 @@ public final class Copier {
                     && running.stream().filter(other -> other.use() == use).count()
                             < (use == StoreUse.COPY ? PACED_DOWNLOADS : URGENT_DOWNLOADS)) {
                 running.add(copy);
-                jobs.start(new Download(
-                        store, cache, spareChunks, copy.left.removeFirst().items(), copy));
+                Spans.Span<RunPart> part = copy.left.removeFirst();
+                copy.leftBytes -= part.end() - part.start();
+                jobs.start(new Download(store, cache, spareChunks, part.items(), copy));
             }
         }
         waiting.removeIf(copy -> copy.left.isEmpty());
@@ -166,11 +177,17 @@ public final class Copier {
         private final Deque<Spans.Span<RunPart>> left;
         private final Supplier<StoreUse> use;
         private final Runnable then;
+        private long leftBytes;
 
         Copy(List<Spans.Span<RunPart>> parts, Supplier<StoreUse> use, Runnable then) {
             this.left = new ArrayDeque<>(parts);
             this.use = use;
             this.then = then;
+            leftBytes = parts.stream().mapToLong(part -> part.end() - part.start()).sum();
+        }
+
+        boolean isUrgent() {
+            return use() != StoreUse.COPY;
         }
 
         @Override

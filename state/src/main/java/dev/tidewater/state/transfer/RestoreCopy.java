@@ -19,6 +19,8 @@ import java.util.stream.Collectors;
 /// The newest runs hold what the last checkpoints changed, which is what the replay is about to ask for, a cell and a
 /// request at a time. So once output waits for the bins, single reads wait for those runs, and for the indexes of the
 /// others. Of a small checkpoint, all runs count as the newest.
+///
+/// Reads wait for all the rest too, once the store has fallen so far behind with them that the copy would end sooner.
 public final class RestoreCopy {
     /// Is told of its progress, on a background thread.
     public interface Listener {
@@ -33,6 +35,9 @@ public final class RestoreCopy {
     /// Much more than the newest run is a merge of cells that have mostly gone cold.
     private static final int MOST_TIMES_NEWEST = 5;
 
+    /// A store that keeps up gives a read its turn well within this time.
+    private static final long BEHIND_MS = 1_000;
+
     private final Jobs jobs;
     private final Copier copier;
     private final Listener listener;
@@ -43,6 +48,8 @@ public final class RestoreCopy {
     private final AtomicInteger firstParts = new AtomicInteger(1);
 
     private volatile boolean isUrgent;
+    private volatile boolean hasOvertaken;
+    private volatile boolean isCopied;
 
     /// @param trees the bins', as they were restored
     /// @param memoryBytes how much of the newest runs of a large checkpoint is worth loading
@@ -93,7 +100,17 @@ public final class RestoreCopy {
     /// Whether single reads should leave the store to it. A slow store is no reason not to, since they would only add
     /// to its load. A full disk is, since they need none.
     public boolean holdsReadsBack() {
-        return isUrgent && firstParts.get() > 0 && !copier.diskFails();
+        return isUrgent && (firstParts.get() > 0 || (hasOvertaken && !isCopied)) && !copier.diskFails();
+    }
+
+    /// Decides whether a read that has its turn at the store should wait for the copy instead, as later ones then do.
+    ///
+    /// @param reads how many of the writer's reads wait for the store
+    public boolean overtakes(int reads, long waitedMs) {
+        if (isUrgent && !isCopied && !hasOvertaken && waitedMs > BEHIND_MS && copier.endsSoonerThan(reads)) {
+            hasOvertaken = true;
+        }
+        return hasOvertaken && holdsReadsBack();
     }
 
     /// See [Copier#diskFails].
@@ -111,7 +128,13 @@ public final class RestoreCopy {
                                 .toList());
             }
             jobs.wake();
-            copier.copy(older, () -> isUrgent ? StoreUse.RECOVERY : StoreUse.COPY, listener::onCopied);
+            copier.copy(older, () -> isUrgent ? StoreUse.RECOVERY : StoreUse.COPY, this::onCopied);
         }
+    }
+
+    private void onCopied() {
+        isCopied = true;
+        listener.onCopied();
+        jobs.wake();
     }
 }
