@@ -7,7 +7,9 @@
 - **Cost.** Some hundred trial requests where a cluster refuses a topic whatever its settings.
 - **Test.** `TopicsTest.aManagedClusterMayDemandOneSettingAndForbidAnother`.
 
-## Still open
+## A throttle on the leader alone
 
-If only the leader is throttled, the first throttle costs an election. No fix was tried: the leader would have to tell the standby through the workers, since its pulse is what is held back.
-`ShortfallsTest.aLeaderThatAloneIsThrottledStays` is expected to fail. No vendor's service was tried, and the simulator has no quotas.
+The first such throttle cost an election, since the pulse that would have told of it was held back too. The leader now tells the writers in answer to their heartbeats, and they pass it on to the standbys for a second.
+So a leader that ends is not excused for long. Workers of release 0.5.0 pass nothing on. `BrokerTroubleTest.aLeaderThatAloneIsThrottledStays` and `HeartbeatsTest` test it.
+
+No vendor's service was tried, and the simulator has no quotas.

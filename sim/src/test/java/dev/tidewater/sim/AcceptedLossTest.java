@@ -306,6 +306,7 @@ class AcceptedLossTest {
                     List.of(),
                     Map.of(),
                     List.of(),
+                    0,
                     0);
             bridged.world
                     .scheduler()

@@ -76,6 +76,10 @@ final class Candidate {
             if (context.log().stalledMs() > Coordinator.CUT_OFF_MS && heartbeat.format() >= Formats.FIFTH) {
                 context.outbox().send(member.id(), new CoordinatorMessage.CutOff(name));
             }
+            long throttledMs = leader == null ? 0 : context.log().throttledMs();
+            if (throttledMs > 0 && heartbeat.format() >= Formats.SIXTH) {
+                context.outbox().send(member.id(), new CoordinatorMessage.Throttled(throttledMs));
+            }
         } else if (message instanceof WorkerMessage.Disconnected(long writer)) {
             Member member = context.roster().find(writer);
             if (member != null) {

@@ -70,6 +70,9 @@ public sealed interface CoordinatorMessage {
     /// The answer to a heartbeat, from a coordinator that Kafka does not answer. It has no other way to the leader.
     record CutOff(String coordinator) implements CoordinatorMessage {}
 
+    /// The answer to a heartbeat, from a leader whose pulse a quota holds back. Writers pass it on to the standbys.
+    record Throttled(long throttledMs) implements CoordinatorMessage {}
+
     /// Asks a key's owner for its value states. It answers with [WorkerMessage.KeyState].
     ///
     /// @param isJobOver whether the job has stopped at a final savepoint for good

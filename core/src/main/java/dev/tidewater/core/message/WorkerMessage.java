@@ -34,6 +34,7 @@ public sealed interface WorkerMessage {
     /// @param unreached see [Link#unreached]
     /// @param unreachedNames see [Link#unreachedNames]
     /// @param cutOff the coordinators that have lately said that they are [CoordinatorMessage.CutOff]
+    /// @param leaderThrottledMs from a recent [CoordinatorMessage.Throttled], or 0
     /// @param wiring the revision that it knows. Only a coordinator with the same one gives it bins.
     record Heartbeat(
             Writer writer,
@@ -53,6 +54,7 @@ public sealed interface WorkerMessage {
             List<String> unreached,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> unreachedNames,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> cutOff,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long leaderThrottledMs,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) int wiring)
             implements WorkerMessage {
         public Heartbeat {

@@ -175,6 +175,7 @@ public final class Worker implements AutoCloseable {
                 case CoordinatorMessage.Directions directions -> follow(directions);
                 case CoordinatorMessage.Inspect inspection -> inspector.ask(inspection);
                 case CoordinatorMessage.AgreedTime time -> context.time().heed(time);
+                case CoordinatorMessage.Throttled notice -> heartbeats.passOn(notice, nowMs);
                 case CoordinatorMessage.CutOff notice -> heartbeats.passOn(notice, nowMs);
             }
         }

@@ -74,6 +74,35 @@ class BrokerTroubleTest {
         assertThat(rig.bins()).containsExactly(0, 248);
     }
 
+    /// The broker's answer names the throttle, and nothing more gets through until that is over.
+    @Test
+    void aLeaderThatAloneIsThrottledStays() {
+        Rig rig = Rig.running(2, 0);
+        MemoryLog log = rig.coordinators.get(rig.leader());
+        log.throttledMs = 8_000;
+        log.cutOff();
+        rig.run(8_000);
+        log.heal();
+        rig.run(1_000);
+
+        assertThat(rig.leader().status().term())
+                .as("the term after the throttle")
+                .isEqualTo(1);
+    }
+
+    @Test
+    void aThrottledLeaderThatEndsIsReplacedAsSoonAsAny() {
+        Rig rig = Rig.running(2, 0);
+        Coordinator first = rig.leader();
+        rig.coordinators.get(first).throttledMs = 8_000;
+        rig.coordinators.get(first).cutOff();
+        rig.run(1_000);
+        rig.coordinators.remove(first);
+        rig.run(3_500);
+
+        assertThat(rig.leader().status().term()).isEqualTo(2);
+    }
+
     /// Each pause of a broker stalls the leader's log, but too briefly for an election.
     @Test
     void aWorkerThatIsCutOffLosesItsBinsWhileAnotherBrokerKeepsPausing() {

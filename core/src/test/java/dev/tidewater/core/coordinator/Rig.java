@@ -11,6 +11,7 @@ import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.message.CoordinatorMessage.Directions;
+import dev.tidewater.core.message.CoordinatorMessage.Throttled;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.message.WorkerMessage.Heartbeat;
 import dev.tidewater.core.model.Layout;
@@ -79,6 +80,8 @@ public final class Rig {
             if (message instanceof Directions next
                     && (writer.directions == null || next.term() >= writer.directions.term())) {
                 writer.directions = next;
+            } else if (message instanceof Throttled(long throttledMs)) {
+                writer.leaderThrottledMs = throttledMs;
             }
         };
         Coordinator coordinator =

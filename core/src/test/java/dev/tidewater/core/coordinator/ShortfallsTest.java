@@ -2,7 +2,6 @@ package dev.tidewater.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.testing.KnownBug;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -23,23 +22,6 @@ class ShortfallsTest {
         assertThat(rig.leader().status().binsWaiting())
                 .as("bins that wait though their standbys are warm")
                 .isZero();
-    }
-
-    /// The broker's answer names the throttle, and nothing more gets through until that is over.
-    @Test
-    @KnownBug(id = "K2-33", failsWith = "the term after the throttle")
-    void aLeaderThatAloneIsThrottledStays() {
-        Rig rig = Rig.running(2, 0);
-        MemoryLog log = rig.coordinators.get(rig.leader());
-        log.throttledMs = 8_000;
-        log.cutOff();
-        rig.run(8_000);
-        log.heal();
-        rig.run(1_000);
-
-        assertThat(rig.leader().status().term())
-                .as("the term after the throttle")
-                .isEqualTo(1);
     }
 
     /// Each bin has a mebibyte.

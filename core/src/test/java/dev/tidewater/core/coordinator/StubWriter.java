@@ -58,6 +58,7 @@ public final class StubWriter {
 
     long logStalledMs;
     long logThrottledMs;
+    long leaderThrottledMs;
     boolean hearsAllBrokers;
     boolean queuesForBroker;
     SilentBrokers silentBrokers = SilentBrokers.NONE;
@@ -110,6 +111,8 @@ public final class StubWriter {
                 problems.add(new Problem(lane, held, "the disk is full"));
             }
         }
+        long passedOnMs = leaderThrottledMs;
+        leaderThrottledMs = 0;
         return new Heartbeat(
                 writer,
                 format,
@@ -128,6 +131,7 @@ public final class StubWriter {
                 unreached,
                 unreachedNames,
                 List.of(),
+                passedOnMs,
                 0);
     }
 

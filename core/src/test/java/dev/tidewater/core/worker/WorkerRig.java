@@ -186,7 +186,7 @@ public final class WorkerRig {
     }
 
     public static final class Leader implements Link {
-        final Queue<CoordinatorMessage> messages = new ArrayDeque<>();
+        public final Queue<CoordinatorMessage> messages = new ArrayDeque<>();
         public final List<WorkerMessage.Heartbeat> heartbeats = new ArrayList<>();
         final List<WorkerMessage.Reached> headway = new ArrayList<>();
         final List<Long> pausesMs = new ArrayList<>();

@@ -153,6 +153,7 @@ class LinkTest {
                 List.of(),
                 Map.of(),
                 List.of(),
+                0,
                 0);
 
         link.sendToAll(beat);

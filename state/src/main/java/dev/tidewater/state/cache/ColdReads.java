@@ -33,7 +33,12 @@ import org.jspecify.annotations.Nullable;
 /// a store that hangs does not stop local reads.
 final class ColdReads {
     /// @param copy the one that was bringing the bin to the disk when the read began
-    private record Read(CachedBin bin, int hash, Slice key, int ticket, @Nullable RestoreCopy copy) {
+    private record Read(
+            CachedBin bin,
+            int hash,
+            Slice key,
+            int ticket,
+            @Nullable RestoreCopy copy) {
         /// With the objects that carry it.
         int bytes() {
             return key.length() + 128;

@@ -120,7 +120,10 @@ public final class Copier {
     /// Whether the rest of the urgent copies would take the store less time than so many reads of single cells.
     synchronized boolean endsSoonerThan(int reads) {
         long leftBytes = running.stream().filter(Copy::isUrgent).count() * PART_BYTES
-                + waiting.stream().filter(Copy::isUrgent).mapToLong(copy -> copy.leftBytes).sum();
+                + waiting.stream()
+                        .filter(Copy::isUrgent)
+                        .mapToLong(copy -> copy.leftBytes)
+                        .sum();
         return leftBytes < (long) reads * store.requestBytes() / READS_PER_REQUEST;
     }
 
@@ -183,7 +186,8 @@ public final class Copier {
             this.left = new ArrayDeque<>(parts);
             this.use = use;
             this.then = then;
-            leftBytes = parts.stream().mapToLong(part -> part.end() - part.start()).sum();
+            leftBytes =
+                    parts.stream().mapToLong(part -> part.end() - part.start()).sum();
         }
 
         boolean isUrgent() {

@@ -123,7 +123,10 @@ public final class Election {
     /// For how long the log may be the reason that no pulse comes. A quota holds the leader's back too, and would do
     /// the same to any successor. A standby appends nothing, so it learns of that from the writers.
     private long excusedMs() {
-        long throttledMs = Math.max(Math.max(log.throttledMs(), leaderThrottledMs), roster.throttledMs());
+        long throttledMs = roster.responsive().stream()
+                .map(Member::heartbeat)
+                .mapToLong(heard -> Math.max(heard.logThrottledMs(), heard.leaderThrottledMs()))
+                .reduce(Math.max(log.throttledMs(), leaderThrottledMs), Math::max);
         if (throttledMs > 0) {
             return QUOTA_MS + 2 * throttledMs;
         }

@@ -93,6 +93,7 @@ public final class Member {
                 List.of(),
                 Map.of(),
                 List.of(),
+                0,
                 0);
     }
 

@@ -43,6 +43,8 @@ public final class Heartbeats {
     private @Nullable HiddenFields hidden;
     private boolean isFollowing;
     private long sentMs = Long.MIN_VALUE / 2;
+    private long leaderThrottledMs;
+    private long throttleHeardMs;
     private long stalledMs;
     /// By how much duty cycles have run over since the last heartbeat.
     private long overrunMs;
@@ -92,6 +94,7 @@ public final class Heartbeats {
                     link.unreached(),
                     link.unreachedNames(),
                     cutOff(nowMs),
+                    nowMs - throttleHeardMs > CUT_OFF_MS ? 0 : leaderThrottledMs,
                     context.layout().revision()));
         }
         overrunMs += Math.max(0, context.clock().nowMs() - nowMs - COUNTED_CYCLE_MS);
@@ -99,6 +102,11 @@ public final class Heartbeats {
 
     public void passOn(CoordinatorMessage.CutOff notice, long nowMs) {
         cutOffMs.put(notice.coordinator(), nowMs);
+    }
+
+    public void passOn(CoordinatorMessage.Throttled notice, long nowMs) {
+        leaderThrottledMs = notice.throttledMs();
+        throttleHeardMs = nowMs;
     }
 
     private List<String> cutOff(long nowMs) {

@@ -2,6 +2,7 @@ package dev.tidewater.core.worker.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.worker.Echo;
 import dev.tidewater.core.worker.WorkerRig;
 import dev.tidewater.core.worker.context.WorkerSettings;
@@ -21,6 +22,17 @@ class HeartbeatsTest {
             rig.work();
         }
         assertThat(rig.leader.heartbeats.getLast().logStalledMs()).isEqualTo(20 * INTERVAL_MS);
+    }
+
+    @Test
+    void aLeadersThrottleIsPassedOnOnlyWhileItIsRepeated() {
+        rig.leader.messages.add(new CoordinatorMessage.Throttled(8_000));
+        rig.time.nowMs = INTERVAL_MS;
+        rig.work();
+        assertThat(rig.leader.heartbeats.getLast().leaderThrottledMs()).isEqualTo(8_000);
+        rig.time.nowMs += 1_500;
+        rig.work();
+        assertThat(rig.leader.heartbeats.getLast().leaderThrottledMs()).isZero();
     }
 
     @Test
