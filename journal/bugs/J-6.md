@@ -6,7 +6,8 @@
 
 - **How it showed.** A call returned and left a task looping in the job's pool. A later input waited behind it, was parked, and `stuck-inputs = skip` rejected it.
 - **Cause.** The second try takes place in a new process, but the replay starts the task again.
-- **Fix.** Before that try, `EarlierTasks` lists the other threads that are in the code of the job's jar. If the try hangs while one of them still is, idle or not, the hang names the thread. So it does for a thread that began later, if other calls have run meanwhile, and for a lock or a semaphore that the try waits for. The leader then leaves the input to an operator.
+- **Fix.** Before that try, `EarlierTasks` lists the other threads that are in the code of the job's jar. If the try hangs while one of them still is, idle or not, the hang names the thread. So it does for a lock or a semaphore that the try waits for. The leader then leaves the input to an operator.
+- **Still open.** A task that another bin's call starts during the try is not listed. We built a rule that excused the input for any task if other calls had run meanwhile. On a cluster they always have, so the scene `pool` no longer skipped the inputs whose own tasks loop, and we took the rule out. Holding all other calls during the try might tell them apart.
 - **A first version** excused the input only for a thread that was in a pool or computing. But an idle thread that holds a lock looks just like a library's idle thread.
 - **Cost.** Each such try begins 200 ms later. In a job that always has a thread of its own, a stuck input waits for an operator in spite of the setting.
 - **Tests.** `SharedPoolTest` and `ParkedBinsTest`.

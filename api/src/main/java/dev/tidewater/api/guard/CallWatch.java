@@ -56,10 +56,6 @@ final class CallWatch {
         return isHungry;
     }
 
-    Guard guard() {
-        return guard;
-    }
-
     Thread thread() {
         return guard.caller.thread();
     }

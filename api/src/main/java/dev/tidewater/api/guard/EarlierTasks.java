@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
@@ -15,7 +14,7 @@ import java.util.concurrent.locks.StampedLock;
 import java.util.stream.Stream;
 
 /// What other calls may have left in the way of a stuck input's try. If it hangs beside any of that, it may be a good
-/// input. Nothing shows what an idle thread holds, or whose task a thread runs, so every doubt counts for the input.
+/// input. Nothing shows what an idle thread holds, so that counts too.
 final class EarlierTasks {
     /// In this time a task of the call just before gets under way, and a short one ends.
     private static final Duration SETTLING = Duration.ofMillis(200);
@@ -24,44 +23,31 @@ final class EarlierTasks {
     private static final Set<Class<?>> LOCKS =
             Set.of(ReentrantLock.class, ReentrantReadWriteLock.class, StampedLock.class, Semaphore.class);
 
-    private final Guard guard;
-    private final long otherCalls;
     private final List<Thread> earlier;
 
-    private EarlierTasks(Guard guard) {
-        this.guard = guard;
-        this.otherCalls = otherCalls();
+    private EarlierTasks() {
         this.earlier = tasks();
     }
 
-    static EarlierTasks find(Guard guard) {
+    static EarlierTasks find() {
         long endNs = System.nanoTime() + SETTLING.toNanos();
         for (long leftNs; (leftNs = endNs - System.nanoTime()) > 0; ) {
             LockSupport.parkNanos(leftNs);
         }
-        return new EarlierTasks(guard);
+        return new EarlierTasks();
     }
 
-    /// Names a thread that is in the job's code, unless only the try can have started it, or else a lock's holder.
+    /// Names a thread that was in the job's code before the try and still is, or else a lock's holder.
     Optional<String> obstacle(Thread hung) {
-        boolean wasAlone = otherCalls == otherCalls();
+
         return tasks().stream()
-                .filter(task -> !task.equals(hung) && (!wasAlone || earlier.contains(task)))
+                .filter(earlier::contains)
                 .map(Thread::getName)
                 .findFirst()
                 .or(() -> Optional.ofNullable(LockSupport.getBlocker(hung))
                         .map(blocker -> blocker.getClass().getNestHost())
                         .filter(LOCKS::contains)
                         .map(lock -> "that holds its " + lock.getSimpleName()));
-    }
-
-    /// Changes whenever another thread of the worker begins or ends a call.
-    private long otherCalls() {
-        return Watchdog.watches().stream()
-                .map(CallWatch::guard)
-                .filter(other -> !other.equals(guard) && Objects.equals(other.process, guard.process))
-                .mapToLong(Guard::call)
-                .sum();
     }
 
     private static List<Thread> tasks() {

@@ -145,7 +145,7 @@ public final class Guard {
     /// Looks for work that the job has under way, which a hang during this turn then names. It takes a while.
     public void noteEarlierTasks() {
         if (process != null) {
-            earlierTasks = EarlierTasks.find(this);
+            earlierTasks = EarlierTasks.find();
         }
     }
 
