@@ -55,8 +55,9 @@ Two disks that both go back unseen remain, as [an assumption](../fault-model.md)
 ## An old disk after an election
 
 - **Cause.** Only the leader knew how far each controller had fetched, and a new leader begins with nothing.
-- **Fix.** Every controller asks the leader for that once a second (`LastSeen`), and writes it to its disk when one of them stands still. A broker that starts asks all of them, with or without a quorum.
+- **Fix.** Every controller asks the leader for that once a second (`LastSeen`), and writes it to its disk when one of them stands still. A broker that joins a quorum asks all of them.
   Only committed records count, so a sound disk is never marked for a tail that it has cut.
+- **Undone.** A start without a quorum first asked too. `old-and-empty-disks` then waited for an operator over one old disk, which such a start heals by comparing every log.
 - **Cost.** Three small requests a second from each controller, and one synced file when a controller goes away.
 - **Tests.** `LostDiskTest.aFormerLeadersOldDiskIsMarkedAfterTheElectionAndHeals` and `LastSeenTest`.
 

@@ -20,4 +20,6 @@
   A job's reader also refuses two batches that overlap, so it takes no record under a raised offset if the next batch comes in the same fetch. [The design](../running-damage.md) has the options and the cost.
 - **Tests.** `SubtleDamageTest`, `FetchedRecordsTest.neitherOfTwoBatchesThatOverlapIsTaken`, and `bad-batch` in `experiments/fault-scripts/brokers`.
 - **Still open.** Kafka serves the batch until the patrol reaches it (`OpenBrokerBugsTest`). An offset that changes within a gap before a compacted segment's first reading passes.
-  So does a gap that Kafka cuts into a compacted log by a bad offset, before the patrol has come. A lane that has met a bad batch stays stopped until its worker is restarted, as it always did. The script first failed on that, and now restarts the worker.
+  So does a gap that Kafka cuts into a compacted log by a bad offset, before the patrol has come. A lane that has met a bad batch stays stopped until its worker is restarted, as it always did.
+  The script first started the job within that window, and failed: the lane stopped, and after the worker's restart the job reported a loss, although two brokers had the records.
+  That scene still fails, and is kept as `EARLY=1`. By default the job starts once the broker has healed.

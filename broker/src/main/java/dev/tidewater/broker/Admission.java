@@ -8,7 +8,6 @@ import dev.tidewater.broker.KafkaCalls.View;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -91,8 +90,12 @@ final class Admission {
         if (view.live().contains(members.self())) {
             throw new NotYet("The cluster still counts on an earlier process of this broker.");
         }
-        keepLack(reached(leader, members.voterIds()).judge(members.self(), members.voters(), door.report()));
+        keepLack(members.peer(leader).reached().judge(members.self(), members.voters(), door.report()));
         keepLack(quorum.reached().judge(members.self(), members.voters(), door.report()));
+        for (Reached seen :
+                Poll.each(members.voterIds(), id -> members.peer(id).lastSeen()).values()) {
+            keepLack(seen.judge(members.self(), members.voters(), door.report()));
+        }
         format(view.clusterId());
         // The marker would have Kafka count on this disk, which may have lost records since.
         disk.forgetCleanShutdown();
@@ -109,15 +112,6 @@ final class Admission {
                 .removeIf(report ->
                         report.clusterId() != null && !view.clusterId().equals(report.clusterId()));
         return !catchUp(leaderless, reports);
-    }
-
-    /// What the controllers know of each other's disks. Only the one with the latest metadata has to answer.
-    private Reached reached(int latest, Collection<Integer> asked) throws IOException {
-        List<Integer> others = members.voterIds().stream()
-                .filter(id -> id != latest && asked.contains(id))
-                .toList();
-        return Poll.each(others, id -> members.peer(id).reached()).values().stream()
-                .reduce(members.peer(latest).reached(), Reached::and);
     }
 
     /// Returns whether anything was copied.
@@ -141,8 +135,9 @@ final class Admission {
 
     private boolean startCold() throws NotYet, IOException, InterruptedException {
         NavigableMap<Integer, Report> reports = reports();
-        ColdStart.Go gathered = ColdStart.gather(members.self(), members.voters(), reports);
-        Reached reached = reached(gathered.longest(), gathered.reports().keySet());
+        int longest =
+                ColdStart.gather(members.self(), members.voters(), reports).longest();
+        Reached reached = members.peer(longest).reached();
         reports.replaceAll((id, report) -> reached.judge(id, members.voters(), report));
         ColdStart.Go go = ColdStart.decide(members.self(), members.voters(), reports);
         if (!ColdStart.isNew(go.reports())) {

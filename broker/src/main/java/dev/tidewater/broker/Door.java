@@ -153,7 +153,8 @@ final class Door implements Closeable {
                 wire.sendJson(report());
             }
             case PARTITIONS -> wire.sendJson(disk.metadata().partitions());
-            case REACHED -> wire.sendJson(new Reached(disk.metadata().reached()).and(lastSeen.reached()));
+            case REACHED -> wire.sendJson(new Reached(disk.metadata().reached()));
+            case LAST_SEEN -> wire.sendJson(lastSeen.reached());
             case ENDS -> wire.sendJson(disk.ends(question.partitions()));
             case BATCHES -> {
                 if (!hasPeers) {

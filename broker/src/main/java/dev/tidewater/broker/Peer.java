@@ -41,8 +41,16 @@ record Peer(InetSocketAddress door) {
     }
 
     Reached reached() throws IOException {
+        return askReached(Kind.REACHED);
+    }
+
+    Reached lastSeen() throws IOException {
+        return askReached(Kind.LAST_SEEN);
+    }
+
+    private Reached askReached(Kind kind) throws IOException {
         try {
-            return ask(new Question(Kind.REACHED, List.of(), 0), READING, Reached.class);
+            return ask(new Question(kind, List.of(), 0), READING, Reached.class);
         } catch (EOFException earlierRelease) {
             return new Reached(Map.of());
         }

@@ -14,7 +14,9 @@ record Question(Kind kind, List<Partition> partitions, long offset, Set<Integer>
         ENDS,
         BATCHES,
         WAIVE,
-        REACHED
+        REACHED,
+        /// For what [LastSeen] remembers.
+        LAST_SEEN
     }
 
     Question(Kind kind, List<Partition> partitions, long offset) {

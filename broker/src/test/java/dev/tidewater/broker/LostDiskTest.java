@@ -177,7 +177,7 @@ class LostDiskTest {
         long copied = new Peer(doors().get(former)).report().metadata().offset();
         write();
         Peer other = new Peer(doors().get((former + 1) % 3));
-        await(() -> other.reached().offsets().getOrDefault(former, 0L) >= copied);
+        await(() -> other.lastSeen().offsets().getOrDefault(former, 0L) >= copied);
         brokers.kill(former);
         Utils.delete(data(former).toFile());
         Files.move(dir.resolve("old"), data(former));
