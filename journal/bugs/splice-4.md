@@ -11,4 +11,4 @@ The former layout is now kept, and `accept-loss` goes back to it. [Going back pa
 
 At first a replay that differs, `skip --force` and `set-time-back` did not undo a resize, since they name bins and offsets of the present layout. They do now.
 An offset counts only in a partition that the former layout reads too, since any other lane began after all of that layout's seals. The bins do not matter, because all output since the point is compared again.
-`FormerLayoutTest` shows that for a replay and for a leap. No test covers `skip --force` there.
+`FormerLayoutTest` shows that for all three.

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.coordinator.losses.Recovery;
+import dev.tidewater.core.coordinator.view.StuckView;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.core.resize.Sizes;
 import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Janitor;
@@ -18,6 +20,7 @@ import dev.tidewater.sim.invariant.Standing;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -28,15 +31,17 @@ class FormerLayoutTest {
     private static final int RETENTION_S = 60;
 
     private String zeros = "";
+    private boolean isSick;
     private final Scene scene = new Scene(
             Setup.standard(2, 1).withRealState().withStandbys(0).withInputRetention(RETENTION_S * 1_000L),
             1,
-            before -> zeros + Scene.count(before));
+            this::count);
     private Cluster successor;
     private long sourceEnd;
 
     /// @param leapMs by how much all clocks leap just before
-    private void resize(long leapMs) {
+    /// @param meanwhile sent during the takeover
+    private void resize(long leapMs, String... meanwhile) {
         scene.pass(15);
         scene.send("key", "a");
         scene.pass(10);
@@ -46,6 +51,11 @@ class FormerLayoutTest {
 
         Resizer resizer = new Resizer(scene.cluster, next -> Janitor.employ(next, _ -> {}));
         var _ = scene.leader().resizes().begin(new Sizes(1, 8, 1, 1));
+        scene.await(() -> {
+            Archivist.doChores(scene.cluster);
+            return scene.leader().resizes().view().state() == ResizeRun.State.DECIDED;
+        });
+        List.of(meanwhile).forEach(value -> scene.send("key", value));
         scene.await(() -> {
             Archivist.doChores(scene.cluster);
             return resizer.result().isPresent();
@@ -121,6 +131,25 @@ class FormerLayoutTest {
     }
 
     @Test
+    void soDoesAForcedSkip() {
+        resize(0, "sick");
+        scene.await(() -> scene.output().size() == 4);
+        isSick = true;
+        successor.workers().forEach(Node::kill);
+        successor.workers().forEach(Node::start);
+
+        var answer = forceSkip();
+        assertThat(answer.exceptionNow()).hasMessageContaining("finish that with `tidewater accept-loss");
+        scene.pass(12);
+        scene.acceptLosses();
+
+        assertThat(standing()).containsExactly("a 1", "b 2");
+        assertThat(scene.leader().status().rejected().total())
+                .as("both later events meet the state that breaks the job")
+                .isEqualTo(2);
+    }
+
+    @Test
     void itsInputIsTrimmedAfterTheRetention() {
         resize(0);
         scene.pass(RETENTION_S - 15);
@@ -139,5 +168,22 @@ class FormerLayoutTest {
                 .filter(record -> standing.of(scene.sink.name(), record.offset()) == Standing.Verdict.STANDS)
                 .map(record -> new String(requireNonNull(record.payload().value()), UTF_8))
                 .toList();
+    }
+
+    private String count(String before) {
+        if (isSick && before.equals("2")) {
+            throw new NoClassDefFoundError("Rare");
+        }
+        return zeros + Scene.count(before);
+    }
+
+    private CompletableFuture<?> forceSkip() {
+        var leader = requireNonNull(successor.leader());
+        scene.await(() ->
+                leader.parkedBins().views().stream().anyMatch(input -> input.state() == StuckView.State.COUNTED_ON));
+        var answer = leader.forceSkip(
+                leader.parkedBins().views().stream().map(StuckView::id).toList(), Recovery.GO_BACK);
+        scene.await(answer::isDone);
+        return answer;
     }
 }
