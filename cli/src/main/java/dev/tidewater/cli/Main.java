@@ -128,6 +128,6 @@ public final class Main {
                                 + ". Check its address and settings.");
             default -> error.printStackTrace(command.getErr());
         }
-        return CommandLine.ExitCode.SOFTWARE;
+        return command.getCommandSpec().exitCodeOnExecutionException();
     }
 }

@@ -18,6 +18,11 @@ interface BinOutput {
     /// Whether records are due that may yet come.
     boolean isWaiting();
 
+    /// Whether the ordinals that were found are known to have a gap or a repeat, which is wrong whatever was expected.
+    default boolean hasBrokenOrdinals() {
+        return false;
+    }
+
     /// The first difference, once nothing more is expected or awaited.
     ///
     /// @param beyondEnd whether a record may come from input that the reference has not been given

@@ -73,8 +73,7 @@ final class LaneOutputs implements AutoCloseable {
                             end,
                             found -> found.timeMs() >= undecidedFromMs
                                     && found.timeMs() < scope.stoppedMs().get()
-                                    && (found.offset() >= end || !endsAreOrdered))
-                    .forEach(scope.verdict()::add);
+                                    && (found.offset() >= end || !endsAreOrdered), scope.verdict());
             scope.verdict().outputs(sink.partition().topic(), sink.matched());
             if (sink.firstMs() != Long.MIN_VALUE) {
                 scope.verdict().comparedFrom(sink.partition().topic(), sink.firstMs());

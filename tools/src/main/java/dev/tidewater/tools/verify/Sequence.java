@@ -18,7 +18,9 @@ final class Sequence implements BinOutput {
     private @Nullable Emission lastMatched;
     private long expected;
     private long matched;
+    private long nextOrdinal;
     private boolean diverged;
+    private boolean hasBrokenOrdinals;
 
     @Override
     public void expect(byte @Nullable [] key, byte @Nullable [] value, Headers headers, long timeMs) {
@@ -27,7 +29,13 @@ final class Sequence implements BinOutput {
 
     @Override
     public void find(Emission record, int generation) {
+        hasBrokenOrdinals |= record.ordinal() != nextOrdinal++;
         add(found, record);
+    }
+
+    @Override
+    public boolean hasBrokenOrdinals() {
+        return hasBrokenOrdinals;
     }
 
     private void add(Deque<Emission> side, Emission record) {

@@ -11,7 +11,6 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.OutputPosition;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -127,7 +126,7 @@ final class SinkCheck implements AutoCloseable {
     /// Reads to `end`, and then on until all that is due has come or the patience is over.
     ///
     /// @param beyondEnd whether a record may come from input that the reference has not been given
-    List<Finding> finish(long end, Predicate<Emission> beyondEnd) {
+    void finish(long end, Predicate<Emission> beyondEnd, Verdict.Builder verdict) {
         Patience reading = new Patience(patience);
         while (cursor.position() < end && !gaveUp) {
             read(Patience.POLL);
@@ -138,17 +137,15 @@ final class SinkCheck implements AutoCloseable {
         while (!gaveUp && Arrays.stream(bins).anyMatch(BinOutput::isWaiting) && !waiting.isOver(matched())) {
             read(Patience.POLL);
         }
-        List<Finding> findings = new ArrayList<>();
         if (stranger != null) {
-            findings.add(stranger);
+            verdict.add(stranger);
         }
-        former.judge().ifPresent(findings::add);
+        former.judge().ifPresent(verdict::add);
         for (int bin = 0; bin < bins.length; bin++) {
             bins[bin]
                     .judge(partition + ", bin " + stage.binNumber(lane.index(), bin), beyondEnd)
-                    .ifPresent(findings::add);
+                    .ifPresent(bins[bin].hasBrokenOrdinals() ? verdict::add : verdict::addDifference);
         }
-        return findings;
     }
 
     long matched() {

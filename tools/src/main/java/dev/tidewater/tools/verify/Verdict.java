@@ -86,9 +86,20 @@ public record Verdict(
         private long handoffs;
         private long fellBack;
         private int trimmedLedgers;
+        private int differences;
 
         synchronized void add(Finding finding) {
             findings.add(finding);
+        }
+
+        /// For a finding that holds only if the reference computes what the job should have.
+        synchronized void addDifference(Finding finding) {
+            add(finding);
+            differences++;
+        }
+
+        synchronized boolean hasOnlyDifferences() {
+            return differences > 0 && differences == findings.size();
         }
 
         synchronized void unjudged(String what) {

@@ -1,5 +1,6 @@
 package dev.tidewater.tools.verify;
 
+import dev.tidewater.core.model.Formats;
 import static java.util.stream.Collectors.toMap;
 
 import dev.tidewater.api.graph.Graph;
@@ -135,6 +136,23 @@ public final class Verifier {
             scope.ends().completeExceptionally(e);
             throw e;
         }
+    }
+
+    /// Why a finished check's findings may be the reference's fault and not the job's, if they may.
+    Optional<String> doubt() {
+        if (scope.layout().spec().format() != Formats.FIRST
+                || scope.saved().get().isPresent()
+                || !scope.verdict().hasOnlyDifferences()) {
+            return Optional.empty();
+        }
+        return Optional.of("the output differs from the reference's (%s), but the job's past was computed with the codecs of 0.1.0, which the reference lacks. Take a savepoint, and check from there on with --from"
+                .formatted(scope.verdict().build().findings().getFirst()));
+    }
+
+    /// The verdict of a check that broke off, if it had found a fault by then.
+    Optional<Verdict> failureBefore(String obstacle) {
+        scope.verdict().unjudged("all that was left when the check broke off, since " + obstacle);
+        return Optional.of(scope.verdict().build()).filter(verdict -> !verdict.passed());
     }
 
     private Verdict run(int firstPassThreads) throws InterruptedException {

@@ -1,9 +1,9 @@
 package dev.tidewater.tools.verify;
 
+import dev.tidewater.kafka.Causes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
@@ -37,13 +37,20 @@ import picocli.CommandLine.Option;
 /// `tidewater verify`.
 @Command(
         name = "verify",
+        exitCodeOnExecutionException = VerifyCommand.CANNOT_JUDGE,
         description = {
             "Compares every output of the job with a plain single-machine run, and checks who owned what.",
             "It covers the input from the job's start up to now, and the job may go on running. It keeps its lanes'"
                     + " state in memory. Exits with 1 if anything differs, and with 3 if it cannot judge the job."
         })
 public final class VerifyCommand implements Callable<Integer> {
-    private static final int CANNOT_JUDGE = 3;
+    static final int CANNOT_JUDGE = 3;
+
+    private sealed interface Outcome {}
+
+    private record Judged(Verdict verdict) implements Outcome {}
+
+    private record Declined(String why) implements Outcome {}
 
     @Mixin
     private ClusterOptions where = new ClusterOptions();
@@ -99,7 +106,7 @@ public final class VerifyCommand implements Callable<Integer> {
         Cluster cluster = where.open();
         LossCheck before = LossCheck.run(cluster);
         if (!before.findings().isEmpty()) {
-            return report(cluster, before);
+            return report(before);
         }
         Optional<String> obstacle = before.whyNoReference();
         if (obstacle.isPresent()) {
@@ -107,7 +114,7 @@ public final class VerifyCommand implements Callable<Integer> {
         }
         Restoration start = cluster.job().spec().restoration();
         String url = from != null || start == null ? from : start.url();
-        Verdict verdict;
+        Outcome outcome;
         try (CheckpointStore files = url == null ? null : cluster.placeOf(url)) {
             Savepoint savepoint = files == null ? null : Savepoint.open(files);
             if (savepoint != null && (start == null || !start.savepoint().equals(savepoint.id()))) {
@@ -118,7 +125,7 @@ public final class VerifyCommand implements Callable<Integer> {
                     return decline("the job has gone back, perhaps to before that savepoint, so leave --from out");
                 }
             }
-            verdict = compare(cluster, before, savepoint);
+            outcome = compare(cluster, before, savepoint);
         } catch (SavepointException e) {
             return decline(
                     e.getMessage()
@@ -128,14 +135,18 @@ public final class VerifyCommand implements Callable<Integer> {
         // A log may also go back while it is being compared.
         LossCheck after = LossCheck.run(cluster);
         if (!after.findings().isEmpty()) {
-            return report(cluster, after);
+            return report(after);
         }
         if (after.stoppedMs() != before.stoppedMs()) {
             return decline("the job was resized, or stopped at a final savepoint, during the check, so run it again");
         }
-        return after.accepted().size() == before.accepted().size()
-                ? report(cluster, verdict)
-                : decline("a loss was accepted during the check, so run it again");
+        if (after.accepted().size() != before.accepted().size()) {
+            return decline("a loss was accepted during the check, so run it again");
+        }
+        return switch (outcome) {
+            case Judged(Verdict verdict) -> report(verdict);
+            case Declined(String why) -> decline(why);
+        };
     }
 
     private static boolean wasTakenBy(JobRecord job, Savepoint savepoint) {
@@ -154,22 +165,18 @@ public final class VerifyCommand implements Callable<Integer> {
         return CANNOT_JUDGE;
     }
 
-    private int report(Cluster cluster, LossCheck losses) {
+    private int report(LossCheck losses) {
         Verdict.Builder verdict = new Verdict.Builder();
         losses.findings().forEach(verdict::add);
-        return report(cluster, verdict.build());
+        return report(verdict.build());
     }
 
-    private int report(Cluster cluster, Verdict verdict) {
+    private int report(Verdict verdict) {
         System.out.println(json ? new String(Json.write(verdict), UTF_8) : verdict.report());
-        if (!verdict.passed() && cluster.job().spec().format() == Formats.FIRST && from == null) {
-            System.err.println(
-                    "This job's past was computed with the codecs of 0.1.0, so findings may follow from its migration. Take a savepoint, and check from there on with --from.");
-        }
         return verdict.passed() ? 0 : 1;
     }
 
-    private Verdict compare(Cluster cluster, LossCheck past, @Nullable Savepoint savepoint)
+    private Outcome compare(Cluster cluster, LossCheck past, @Nullable Savepoint savepoint)
             throws InterruptedException {
         try (StockKafka kafka = new StockKafka(cluster.kafka().clientProperties());
                 Spool spool = run == null
@@ -184,8 +191,19 @@ public final class VerifyCommand implements Callable<Integer> {
             if (savepoint != null) {
                 verifier = verifier.startingAt(savepoint);
             }
-            return follow == null ? verifier.check() : follow(verifier, follow);
+            return outcomeOf(verifier);
         }
+    }
+
+    private Outcome outcomeOf(Verifier verifier) throws InterruptedException {
+        Outcome outcome;
+        try {
+            outcome = new Judged(follow == null ? verifier.check() : follow(verifier, follow));
+        } catch (RuntimeException e) {
+            String why = Causes.of(e).replaceFirst("\\.$", "");
+            outcome = verifier.failureBefore(why).<Outcome>map(Judged::new).orElse(new Declined(why));
+        }
+        return verifier.doubt().<Outcome>map(Declined::new).orElse(outcome);
     }
 
     private static Logs logsOf(Cluster cluster, StockKafka kafka) {

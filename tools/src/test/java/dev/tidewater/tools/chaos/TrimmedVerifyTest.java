@@ -6,7 +6,6 @@ import dev.tidewater.api.Partitioning;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.fleet.FleetJob;
 import dev.tidewater.node.Cluster;
-import dev.tidewater.testing.KnownBug;
 import dev.tidewater.tools.verify.VerifyCommand;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -34,7 +33,6 @@ class TrimmedVerifyTest {
     }
 
     @Test
-    @KnownBug(id = "verify-1", failsWith = "no longer holds offset 0")
     void aCheckThatIsBehindTheTrimmingCannotJudge(@TempDir Path dir) {
         try (Fleet fleet = new Fleet(dir, Partitioning.JAVA);
                 Admin admin = Admin.create(Cluster.at(dir).kafka().clientProperties())) {

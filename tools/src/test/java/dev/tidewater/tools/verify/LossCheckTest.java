@@ -1,5 +1,7 @@
 package dev.tidewater.tools.verify;
 
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -81,6 +83,16 @@ class LossCheckTest {
                     .extracting(Finding::kind, Finding::where)
                     .containsExactly(tuple(Finding.Kind.GONE_BACK, "out-1"));
         }
+    }
+
+    @Test
+    @KnownBug(id = "B-15", failsWith = "was set back")
+    void aJobWhoseTimeWasSetBackIsJudged() {
+        var leap = new Logbook.Found(0, 0, Sighting.leaptFrom(new Partition("in", 0), 1, BinSet.of(0), 1_000));
+        LossCheck past = new LossCheck(
+                List.of(), List.of(new Logbook.Accepted(1, 0, List.of(leap))), Long.MAX_VALUE, Compaction.ANYWHERE);
+
+        assertThat(past.whyNoReference().orElse("")).doesNotContain("was set back");
     }
 
     private static void expect(Cluster cluster, Sighting... seen) throws IOException {

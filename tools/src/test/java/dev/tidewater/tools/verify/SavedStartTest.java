@@ -1,5 +1,7 @@
 package dev.tidewater.tools.verify;
 
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -57,6 +59,7 @@ import org.junit.jupiter.api.io.TempDir;
 class SavedStartTest {
     private static final LaneId LANE = new LaneId(0, 0);
     private static final Partition IN = new Partition("in", 0);
+    private static final Partition OUT = new Partition("out", 0);
     private static final byte[] KEY = "k".getBytes(UTF_8);
     private static final JobVersion SECOND = new JobVersion(2, "second", 2_000);
 
@@ -125,6 +128,29 @@ class SavedStartTest {
         assertThat(check(verifier -> verifier.startingAt(savepoint)).findings())
                 .extracting(Finding::kind)
                 .containsExactly(Finding.Kind.ALTERED);
+        assertThat(doubt(verifier -> verifier.startingAt(savepoint))).isEmpty();
+    }
+
+    @Test
+    void rightOutputIsNotFailedForTheCodecsOfItsPast() throws Exception {
+        run("1", "2", "3");
+        assertThat(doubt(UnaryOperator.identity())).get(STRING).contains("codecs of 0.1.0", "--from");
+    }
+
+    @Test
+    void noCodecExcusesARepeatedRecord() throws Exception {
+        run("1", "2", "3");
+        logs.entries(OUT).add(logs.entries(OUT).getLast());
+        assertThat(check(UnaryOperator.identity()).passed()).isFalse();
+        assertThat(doubt(UnaryOperator.identity())).isEmpty();
+    }
+
+    @Test
+    void noCodecExcusesAMissingRecord() throws Exception {
+        run("1", "2", "3");
+        logs.entries(OUT).remove(1);
+        assertThat(check(UnaryOperator.identity()).passed()).isFalse();
+        assertThat(doubt(UnaryOperator.identity())).isEmpty();
     }
 
     private void run(String... answers) {
@@ -136,7 +162,7 @@ class SavedStartTest {
         for (int ordinal = 0; ordinal < answers.length; ordinal++) {
             long timeMs = 1_000 + 2_000L * ordinal;
             logs.appender(IN, timeMs).append(Slice.of(KEY), Slice.of(KEY));
-            logs.entries(new Partition("out", 0))
+            logs.entries(OUT)
                     .add(new MemoryLogs.Entry(
                             timeMs,
                             KEY,
@@ -172,8 +198,19 @@ class SavedStartTest {
 
     private Verdict check(UnaryOperator<Verifier> start) throws InterruptedException {
         try (Spool spool = new FileSpool(dir)) {
-            return start.apply(new Verifier(layout, _ -> second, logs, spool, Shard.ALL, Duration.ofMillis(500)))
-                    .check();
+            return start.apply(verifier(spool)).check();
         }
+    }
+
+    private Optional<String> doubt(UnaryOperator<Verifier> start) throws InterruptedException {
+        try (Spool spool = new FileSpool(dir)) {
+            Verifier verifier = start.apply(verifier(spool));
+            var _ = verifier.check();
+            return verifier.doubt();
+        }
+    }
+
+    private Verifier verifier(Spool spool) {
+        return new Verifier(layout, _ -> second, logs, spool, Shard.ALL, Duration.ofMillis(500));
     }
 }
