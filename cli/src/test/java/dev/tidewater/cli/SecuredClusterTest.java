@@ -209,7 +209,9 @@ class SecuredClusterTest {
         Run refused = Run.of("verify", "--config", strangers.toString());
         shown.append(refused);
         assertThat(refused.err()).contains("Authentication failed");
-        assertThat(refused.status()).as("the exit code of a check that cannot judge").isEqualTo(3);
+        assertThat(refused.status())
+                .as("the exit code of a check that cannot judge")
+                .isEqualTo(3);
         for (Directory.Node node : local.nodes()) {
             if (local.isRunning(node.name())) {
                 shown.append(Exposure.commandLine(node.pid()));

@@ -60,7 +60,7 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
 
     Config config() {
         ConfigFile file = ConfigFile.read(configFile);
-        file.checkSectionOf(name, setting -> RoleSettings.check(role, setting));
+        file.checkSectionOf(name, role.toString(), setting -> RoleSettings.check(role, setting));
         overrides.keySet().forEach(setting -> RoleSettings.check(role, setting));
         return file.config(name).with(overrides);
     }

@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LaunchTest {
     /// Prints the messages that one division has had, from its first run until it is long compiled.
@@ -32,6 +34,22 @@ class LaunchTest {
                 return e.getMessage();
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"coordinator", "Coordinators", "all-coordinators", "all", "DEFAULT"})
+    void aSectionForSeveralNodesIsRefused(String heading, @TempDir Path dir) throws Exception {
+        Path file = Files.writeString(
+                dir.resolve("tidewater.conf"), "[%s]\ninput-retention = 7d\n[first]\n".formatted(heading));
+
+        for (String node : List.of("first", "second")) {
+            assertThatThrownBy(new Launch(Role.COORDINATOR, node, file, Map.of())::config)
+                    .hasMessageContaining("line 1: [%s] is for a node of that very name", heading);
+        }
+        assertThat(new Launch(Role.COORDINATOR, heading, file, Map.of())
+                        .config()
+                        .under(""))
+                .containsEntry("input-retention", "7d");
     }
 
     @Test

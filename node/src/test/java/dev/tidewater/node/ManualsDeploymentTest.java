@@ -2,7 +2,10 @@ package dev.tidewater.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.testing.KnownBug;
+import dev.tidewater.node.config.Config;
+import dev.tidewater.node.config.ConfigFile;
+import dev.tidewater.node.config.Setting;
+import dev.tidewater.node.config.Tls;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,15 +14,20 @@ import org.junit.jupiter.api.Test;
 
 class ManualsDeploymentTest {
     @Test
-    @KnownBug(id = "K2-36", failsWith = "the addresses to which the token is sent")
     void theTokenDoesNotTravelInTheClear() throws IOException {
-        List<String> addresses = Files.readAllLines(Path.of("..", "docs", "deploying.md")).stream()
-                .filter(line -> line.startsWith("api = "))
+        Path page = Path.of("..", "docs", "deploying.md");
+        List<String> lines = Files.readAllLines(page).stream()
+                .dropWhile(line -> !line.equals("```ini"))
+                .skip(1)
+                .takeWhile(line -> !line.equals("```"))
                 .toList();
-        assertThat(addresses).isNotEmpty();
+        Config config = new ConfigFile(page, lines).config(ConfigFile.ALL);
 
-        assertThat(addresses)
+        assertThat(config.get(Setting.API))
                 .as("the addresses to which the token is sent")
-                .noneMatch(line -> line.contains("http://"));
+                .isNotEmpty()
+                .allMatch(address -> "https".equals(address.getScheme()));
+        assertThat(Tls.isOn(config)).isTrue();
+        assertThat(config.get(Setting.TRUSTED_NETWORK)).isFalse();
     }
 }

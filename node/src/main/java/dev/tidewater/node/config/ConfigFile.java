@@ -108,8 +108,9 @@ public final class ConfigFile {
 
     /// Refuses the lines that seem to be meant for a node, but would do nothing there.
     ///
+    /// @param kind the node's role, such as `worker`
     /// @param check throws an [IllegalArgumentException] for a setting that the node does not read
-    public void checkSectionOf(String node, Consumer<String> check) {
+    public void checkSectionOf(String node, String kind, Consumer<String> check) {
         sections.forEach((name, section) -> {
             if (name.equals(node)) {
                 section.entries.forEach((setting, entry) -> {
@@ -122,6 +123,11 @@ public final class ConfigFile {
             } else if (!sections.containsKey(node) && lettersOf(name).equalsIgnoreCase(lettersOf(node))) {
                 throw new UserError(about(
                         section.heading, "[%s] does not apply to the node %s; spell both alike".formatted(name, node)));
+            } else if (lettersOf(name).matches("(?i)(all)?" + kind + "s?|all|common|defaults?|general|global")) {
+                throw new UserError(about(
+                        section.heading,
+                        "[%s] is for a node of that very name, and not for %s; move settings for several nodes above the first section"
+                                .formatted(name, node)));
             }
         });
     }

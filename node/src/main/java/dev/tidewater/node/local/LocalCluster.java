@@ -171,6 +171,7 @@ public final class LocalCluster {
         directory.locked(() -> {
             ConfigFile file = directory.readConfig();
             Optional<Role> role = LocalConfig.roleOf(node);
+            LocalConfig.checkSections(file);
             if (role.isEmpty() || (!file.nodes().contains(node) && role.get() != Role.WORKER)) {
                 throw new UserError(
                         "There is no node '%s'. Name one of %s, or a new worker-N.".formatted(node, file.nodes()));

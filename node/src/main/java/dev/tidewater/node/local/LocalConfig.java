@@ -43,6 +43,17 @@ final class LocalConfig {
                 .toList();
     }
 
+    /// Refuses a section that no node of a local cluster would ever read.
+    static void checkSections(ConfigFile file) {
+        for (String node : file.nodes()) {
+            if (roleOf(node).isEmpty()) {
+                throw new UserError(
+                        "%s has a section [%s], which names no node. Name one, such as [worker-0], or move its settings above the first section."
+                                .formatted(file.path(), node));
+            }
+        }
+    }
+
     static ConfigFile fresh(Directory directory, Blueprint wanted) {
         boolean ownBrokers = !wanted.settings().containsKey(Setting.KAFKA.name());
         if (!ownBrokers && wanted.brokers() != null) {
@@ -91,6 +102,7 @@ final class LocalConfig {
     /// Takes the settings that may change, and refuses the others if the file contradicts them. Those that the file
     /// leaves to their defaults are for the job's record to judge.
     static ConfigFile resumed(ConfigFile file, Blueprint wanted) {
+        checkSections(file);
         Config old = file.config(ALL);
         Config asked = old.with(wanted.settings());
         same(

@@ -61,7 +61,7 @@ public record KafkaLogs(StockKafka kafka) implements Logs {
                     throw new TrimmedException(
                             partition + " no longer holds offset " + position + ", and the reference needs every record"
                                     + " since the job began; start `verify --follow` before the logs are trimmed,"
- + " and keep them for longer than it falls behind",
+                                    + " and keep them for longer than it falls behind",
                             start);
                 }
             }

@@ -70,10 +70,11 @@ final class LaneOutputs implements AutoCloseable {
         for (SinkCheck sink : sinks.values()) {
             long end = ends.of(sink.partition());
             sink.finish(
-                            end,
-                            found -> found.timeMs() >= undecidedFromMs
-                                    && found.timeMs() < scope.stoppedMs().get()
-                                    && (found.offset() >= end || !endsAreOrdered), scope.verdict());
+                    end,
+                    found -> found.timeMs() >= undecidedFromMs
+                            && found.timeMs() < scope.stoppedMs().get()
+                            && (found.offset() >= end || !endsAreOrdered),
+                    scope.verdict());
             scope.verdict().outputs(sink.partition().topic(), sink.matched());
             if (sink.firstMs() != Long.MIN_VALUE) {
                 scope.verdict().comparedFrom(sink.partition().topic(), sink.firstMs());

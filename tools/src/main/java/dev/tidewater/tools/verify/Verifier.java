@@ -1,11 +1,11 @@
 package dev.tidewater.tools.verify;
 
-import dev.tidewater.core.model.Formats;
 import static java.util.stream.Collectors.toMap;
 
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
@@ -145,8 +145,9 @@ public final class Verifier {
                 || !scope.verdict().hasOnlyDifferences()) {
             return Optional.empty();
         }
-        return Optional.of("the output differs from the reference's (%s), but the job's past was computed with the codecs of 0.1.0, which the reference lacks. Take a savepoint, and check from there on with --from"
-                .formatted(scope.verdict().build().findings().getFirst()));
+        return Optional.of(
+                "the output differs from the reference's (%s), but the job's past was computed with the codecs of 0.1.0, which the reference lacks. Take a savepoint, and check from there on with --from"
+                        .formatted(scope.verdict().build().findings().getFirst()));
     }
 
     /// The verdict of a check that broke off, if it had found a fault by then.

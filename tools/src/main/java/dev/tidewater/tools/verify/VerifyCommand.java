@@ -1,6 +1,5 @@
 package dev.tidewater.tools.verify;
 
-import dev.tidewater.kafka.Causes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +7,7 @@ import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
 import dev.tidewater.core.resize.Resizing;
+import dev.tidewater.kafka.Causes;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.ClusterOptions;
 import dev.tidewater.node.config.Secrets;

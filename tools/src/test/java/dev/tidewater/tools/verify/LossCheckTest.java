@@ -1,7 +1,5 @@
 package dev.tidewater.tools.verify;
 
-import dev.tidewater.core.model.BinSet;
-import dev.tidewater.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -11,12 +9,14 @@ import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.kafka.BlockingLog;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.job.JobCreation;
 import dev.tidewater.node.job.StoredLogbook;
 import dev.tidewater.state.store.CheckpointStore;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
