@@ -6,9 +6,18 @@ Each row has three runs of 0.5.0 (8f96d5ed) and three of the named commit, in tu
 |---|---|---|---|--:|
 | `bench T1` | a13b7105 | 271,872; 282,639; 307,069 | 324,452; 284,786; 275,092 | 1.01x |
 | `bench T1 --set param.partitioning=any` | 30602405 | 256,460; 250,389; 272,631 | 220,116; 213,998; 265,418 | **0.86x** |
+| The same | 62a7f267 | 184,720; 302,896; 283,372 | 264,556; 234,634; 239,427 | **0.84x** |
+| The same, with envelopes of one byte | 91bb6e33 | 263,684; 282,056; 305,170 | 253,259; 235,539; 272,353 | **0.90x** |
 
-With the default partitioning the new code was slower in all three pairs, by 14%, 15% and 3%. Its first run waited for the host's processors far more than the others did.
-The cause has not been isolated. The suspect is 1bdd4157, the fix of [J-6](bugs/J-6.md), which keeps each waiting record's headers and timestamp and allocates for that.
-A cheaper form would copy those bytes straight into the agenda.
+In each of the last three rows, one run waited for the host's processors far more than the others did: the new code's first, and then twice the first of 0.5.0.
+
+## The default partitioning
+
+The suspect is 1bdd4157, the fix of [J-6](bugs/J-6.md), which keeps each waiting record's headers and timestamp. We first blamed its allocations. But `experiments/event-cost` with `-Dpartitioning=any` gave 731 ns an event for 0.5.0 and 747 ns with the fixes,
+on a busy machine, and 736 ns once a record without headers no longer got a builder for them. A profile of T1's workers showed no new method that is hot for events.
+
+What did differ is how much the workers wrote to their disks. T1's backlog waits in the bins' agendas, and each entry had grown by nine bytes. The usual envelope now takes one byte, as its timestamp is the entry's own time.
+The last row shows that form. Its ranges overlap those before, so the gain is not proven, and the workers still wrote more: 2.6 to 3.0 GiB, against 0.6 to 2.1. Counted from the workers' launch, the medians were 98,677 and 97,337.
+So the cause is not isolated.
 
 Bridges, tables and Avro have not been timed. The fix of [wire-1](bugs/wire-1.md) is the likeliest to cost there.
