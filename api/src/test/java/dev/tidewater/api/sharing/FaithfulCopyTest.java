@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.graph.Rules;
+import dev.tidewater.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.time.DayOfWeek;
 import java.util.ArrayDeque;
@@ -16,6 +17,7 @@ import java.util.Deque;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Hashtable;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -205,5 +207,16 @@ class FaithfulCopyTest {
 
             assertThat(whole(original).copy()).isNotSameAs(original).containsExactlyElementsOf(original);
         }
+    }
+
+    @Test
+    @KnownBug(id = "copies-1", failsWith = "the copy's order")
+    @SuppressWarnings("JdkObsolete") // Users' classes have them.
+    void andAHashtableWhoseKeysCollide() {
+        Map<Integer, Integer> original = new Hashtable<>(11);
+        original.put(1, 0);
+        original.put(12, 0);
+
+        assertThat(whole(original).copy().keySet()).as("the copy's order").containsExactlyElementsOf(original.keySet());
     }
 }
