@@ -1,3 +1,3 @@
 # K2-21: what a writer's heap does not bound
 
-It is still open, as [K1-20](K1-20.md).
+It was fixed with [K1-20](K1-20.md).

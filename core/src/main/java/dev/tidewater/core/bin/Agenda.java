@@ -9,11 +9,11 @@ import dev.tidewater.core.wire.ByteReader;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -23,8 +23,9 @@ import org.jspecify.annotations.Nullable;
 ///
 /// The heap holds a bounded part. The rest is kept in pages among the bin's cells, and comes back when it is due.
 ///
-/// A source's events of one millisecond can be more than the heap holds, since a whole batch has one timestamp. They
-/// come back in *portions*. Each is all of them up to some cause, and the pages with the rest wait until it is gone.
+/// The entries of one [Turn] can be more than the heap holds. They then come back in *portions*. Each is all of them
+/// below the [Floor] of the pages with the rest, which wait until it is gone. What is loaded and lies above that floor
+/// goes back in order, so the pages are sorted by merging as the crowd is worked off.
 final class Agenda {
     static final long NEVER = Long.MAX_VALUE;
     static final int PAGE_BYTES = 8 << 10;
@@ -48,23 +49,19 @@ final class Agenda {
         void take(long timeMs, Slice entry);
     }
 
-    /// @param least the least cause of its entries for `firstMs`, if those are known to be a source's events. Otherwise
-    ///     it is empty. It is not stored.
-    @SuppressWarnings("ArrayRecordComponent") // Compared only by this method.
-    record Page(long firstMs, byte[] least, long number) implements Comparable<Page> {
-        static final byte[] UNKNOWN = {};
+    /// @param floor none of its entries for `firstMs` lies below it. It is not stored.
+    record Page(long firstMs, Floor floor, long number) implements Comparable<Page> {
+        static final Floor UNKNOWN = Floor.OF_TIMERS;
 
         @Override
         public int compareTo(Page other) {
-            int order = firstMs != other.firstMs
-                    ? Long.compare(firstMs, other.firstMs)
-                    : Arrays.compareUnsigned(least, other.least);
+            int order = firstMs != other.firstMs ? Long.compare(firstMs, other.firstMs) : floor.compareTo(other.floor);
             return order != 0 ? order : Long.compare(number, other.number);
         }
 
         /// The earliest that it may start with.
         long firstTurn() {
-            return least.length == 0 ? Turn.ofTimers(firstMs) : Turn.ofRecords(firstMs);
+            return floor.isAmongTimers() ? Turn.ofTimers(firstMs) : Turn.ofRecords(firstMs);
         }
 
         Slice cell() {
@@ -78,17 +75,24 @@ final class Agenda {
     /// Fills pages with entries that come in the order of their turns.
     private final class PageWriter {
         private final ByteWriter bytes = new ByteWriter();
+        /// Exact floors take heap, so only a crowd's pages have them, and those of a source's events, which are short.
+        private final boolean isOfCrowd;
+
         private long firstMs;
-        private byte[] least = Page.UNKNOWN;
+        private Floor floor = Page.UNKNOWN;
+
+        PageWriter(boolean isOfCrowd) {
+            this.isOfCrowd = isOfCrowd;
+        }
 
         void add(long timeMs, Slice entry) {
             if (bytes.length() == 0) {
                 firstMs = timeMs;
-                least = isOfSource && !Entries.isTimer(entry)
-                        ? Entries.causeOf(entry).toArray()
-                        : Page.UNKNOWN;
-            } else if (timeMs == firstMs && least.length > 0 && isBefore(entry, least)) {
-                least = Entries.causeOf(entry).toArray();
+                Floor ofKind = Entries.isTimer(entry) ? Floor.OF_TIMERS : Floor.OF_RECORDS;
+                floor = isOfCrowd || (isOfSource && !ofKind.isAmongTimers()) ? Floor.of(entry, order) : ofKind;
+            } else if (timeMs == firstMs && floor.isExact()) {
+                Floor own = Floor.of(entry, order);
+                floor = own.compareTo(floor) < 0 ? own : floor;
             }
             writeEntry(bytes, timeMs, entry);
             if (bytes.length() >= PAGE_BYTES) {
@@ -98,7 +102,7 @@ final class Agenda {
 
         void flush() {
             if (bytes.length() > 0) {
-                Page page = new Page(firstMs, least, pagesWritten++);
+                Page page = new Page(firstMs, floor.isExact() ? floor.copy() : floor, pagesWritten++);
                 cells.put(page.cell(), new Slice().set(bytes));
                 allocate();
                 pages.add(page);
@@ -129,11 +133,19 @@ final class Agenda {
     private long nextTurn = Turn.NEVER;
     /// Every entry up to this time is on the heap and sorted.
     private long preparedThroughMs = -1;
-    /// Entries up to this time are due soon, and stay on the heap.
+    /// Entries up to this time are due soon, and stay on the heap unless the budget is far overdrawn.
     private long keptThroughMs = -1;
+    /// Entries up to this turn may be running, or have run early, and always stay on the heap.
+    private long pinnedThroughTurn = Long.MIN_VALUE;
 
-    /// The time whose records on the heap are a portion, or [#NEVER].
-    private long portionMs = NEVER;
+    /// Whether the entries for [#nextTurn] on the heap are a portion.
+    private boolean hasPortion;
+    /// What the last cut left of the first moment. The next takes more than that.
+    private long leftByCutBytes;
+    /// What the earlier portions of [#nextTurn] have covered.
+    private @Nullable Cover cover;
+    /// What the pages' floors go by.
+    private @Nullable RecordOrder order;
 
     Agenda(BinState cells, AgendaBudget budget, boolean isOfSource) {
         this.cells = cells;
@@ -183,6 +195,7 @@ final class Agenda {
         Moment moment = momentAt(turn);
         if (moment == null) {
             moment = new Moment(timeMs);
+            moment.cover = turn == nextTurn ? cover : null;
             allocate();
             moments.put(turn, moment);
             remember(turn, moment);
@@ -229,14 +242,15 @@ final class Agenda {
     }
 
     /// Takes a bounded step towards having the entries up to `timeMs` on the heap and sorted. Returns how many entries
-    /// it handled, which is 0 if there were none or a page is still being read.
+    /// it handled, which is 0 if there were none, a page is still being read, or they do not fit.
     int prepareThrough(long timeMs) {
         if (isPreparedThrough(timeMs)) {
             return 0;
         }
         keptThroughMs = Math.max(keptThroughMs, timeMs);
         if (hasPageBy(timeMs)) {
-            return loadDuePages(timeMs) * ENTRIES_PER_PAGE;
+            boolean hasRoom = !hasPortion && budget.allowsLoadingAhead();
+            return hasRoom ? loadDuePages(Turn.ofRecords(timeMs)) * ENTRIES_PER_PAGE : 0;
         }
         int handled = 0;
         for (Moment moment : between(preparedThroughMs + 1, timeMs)) {
@@ -269,9 +283,15 @@ final class Agenda {
 
     /// The moments up to a time, as far as all of their entries are on the heap, or a portion.
     Collection<Moment> whole(long throughMs) {
-        long unpagedMs = pages.isEmpty() ? NEVER : pages.first().firstMs() - 1;
-        long lastMs = Math.min(throughMs, portionMs == NEVER ? unpagedMs : portionMs);
-        return lastMs < 0 ? List.of() : between(0, lastMs);
+        long endTurn = hasPortion ? nextTurn + 1 : firstPagedTurn();
+        return throughMs < 0
+                ? List.of()
+                : moments.headMap(Math.min(Turn.ofRecords(throughMs), endTurn), Turn.ofRecords(throughMs) < endTurn)
+                        .values();
+    }
+
+    private long firstPagedTurn() {
+        return pages.isEmpty() ? Turn.NEVER : pages.first().firstTurn();
     }
 
     /// Brings back pages until the first `count` entries up to a time are on the heap, where they may be spilled
@@ -280,9 +300,9 @@ final class Agenda {
         while (hasPageBy(throughMs)
                 && budget.allowsLoadingAhead()
                 && !hasWhole(count)
-                && portionMs == NEVER
-                && !hasEnoughFor(pages.first().firstMs())) {
-            if (loadPages(pages.first().firstMs()) == 0) {
+                && !hasPortion
+                && !hasEnoughFor(firstPagedTurn())) {
+            if (loadPages(Turn.ofRecords(pages.first().firstMs())) == 0) {
                 return false;
             }
         }
@@ -297,55 +317,77 @@ final class Agenda {
         return left <= 0;
     }
 
-    /// Like [#prepareThrough], for the [#first] moment alone.
-    int prepareFirst() {
+    /// Like [#prepareThrough], for the [#first] moment alone, which must be due.
+    ///
+    /// @param wanted the order of its time's records
+    int prepareFirst(@Nullable RecordOrder wanted) {
+        long turn = nextTurn;
         keptThroughMs = Math.max(keptThroughMs, nextMs());
+        pinnedThroughTurn = Math.max(pinnedThroughTurn, turn);
+        goBy(wanted);
         if (!awaitsPage()) {
-            return requireNonNull(momentAt(nextTurn)).sortStep();
+            return requireNonNull(momentAt(turn)).sortStep();
         }
-        long timeMs = nextMs();
-        int loaded = loadDuePages(timeMs);
-        if (loaded > 0 && hasPageBy(timeMs) && hasEnoughFor(timeMs)) {
-            cutPortion(timeMs);
+        if (hasEnoughFor(turn)) {
+            Moment crowd = requireNonNull(momentAt(turn));
+            return crowd.isSorted() && crowd.arrange(order) ? cutPortion(crowd) : Math.max(crowd.sortStep(), 1);
+        }
+        int loaded = loadDuePages(turn);
+        if (loaded > 0 && firstPagedTurn() == turn && budget.isFarOverdrawn()) {
+            spill(); // The pages have brought entries of later turns along.
         }
         return loaded * ENTRIES_PER_PAGE;
     }
 
-    private boolean awaitsPage() {
-        return portionMs == NEVER && hasPageBy(nextMs());
-    }
-
-    /// Whether the heap has as many of a source's events for a time as it should have at once.
-    private boolean hasEnoughFor(long timeMs) {
-        Moment events = isOfSource ? moments.get(Turn.ofRecords(timeMs)) : null;
-        return events != null && events.bytes() > budget.portionBytes();
-    }
-
-    /// Keeps those of a due time's events that precede all in its pages, and moves the others there. After a restore,
-    /// none stays until every page has been read once, and its least cause is known.
-    private void cutPortion(long timeMs) {
-        Moment events = requireNonNull(moments.remove(Turn.ofRecords(timeMs)));
-        forget(events);
-        due = null;
-        while (!events.isSorted()) {
-            events.sortStep();
+    /// Forgets the floors that another order of records has given.
+    private void goBy(@Nullable RecordOrder wanted) {
+        if (!Objects.equals(order, wanted) && (order == null || !order.agreesWith(wanted))) {
+            for (Page page : List.copyOf(pages)) {
+                if (page.floor().isExact() && !page.floor().isAmongTimers()) {
+                    pages.remove(page);
+                    pages.add(new Page(page.firstMs(), Floor.OF_RECORDS, page.number()));
+                }
+            }
         }
-        byte[] least = pages.first().least();
-        PageWriter writer = new PageWriter();
-        for (Slice event : events.rest()) {
-            if (isBefore(event, least)) {
-                keep(timeMs, event);
-                portionMs = timeMs;
+        order = wanted;
+    }
+
+    private boolean awaitsPage() {
+        return !hasPortion && !pages.isEmpty() && firstPagedTurn() <= nextTurn;
+    }
+
+    /// Whether the heap has as many entries for the first page's turn as it should have at once. Without an exact floor
+    /// all of them would go back, so the crowd then gets as much room as the budget has.
+    private boolean hasEnoughFor(long turn) {
+        Moment crowd = moments.get(turn);
+        return crowd != null
+                && crowd.bytes() > leftByCutBytes + budget.portionBytes()
+                && (pages.first().floor().isExact() || !budget.allowsLoadingAhead());
+    }
+
+    /// Keeps those of the first moment's entries that precede all in its pages, and moves the others there. If there
+    /// are none, its first entry stays and waits for its repeats, so that no cut is in vain. Returns how many it
+    had.
+    private int cutPortion(Moment crowd) {
+        moments.remove(nextTurn);
+        forget(crowd);
+        due = null;
+        Floor paged = pages.first().floor();
+        Slice first = crowd.entry(0);
+        hasPortion = paged.isAbove(first, order);
+        PageWriter writer = new PageWriter(true);
+        for (Slice entry : crowd.rest()) {
+            if (hasPortion
+                    ? paged.isAbove(entry, order)
+                    : !Floor.of(entry, order).isAbove(first, order)) {
+                keep(crowd.timeMs, entry);
             } else {
-                writer.add(timeMs, event);
+                writer.add(crowd.timeMs, entry);
             }
         }
         writer.flush();
-        findNext();
-    }
-
-    private static boolean isBefore(Slice record, byte[] cause) {
-        return Entries.compare(Entries.causeOf(record), Slice.of(cause)) < 0;
+        leftByCutBytes = requireNonNull(momentAt(nextTurn)).bytes();
+        return crowd.size();
     }
 
     /// The entries for [#nextTurn], or null until they have been prepared.
@@ -369,6 +411,7 @@ final class Agenda {
 
     /// The moments up to `timeMs`, which must have been prepared, that may have an entry that starts with `prefix`.
     Collection<Moment> through(long timeMs, Slice prefix) {
+        pinnedThroughTurn = Math.max(pinnedThroughTurn, Turn.ofRecords(timeMs));
         if (due == null && moments.size() <= FEW_MOMENTS) {
             return moments.headMap(Turn.ofRecords(timeMs), true).values();
         }
@@ -382,9 +425,10 @@ final class Agenda {
     void remove(Moment first, int count) {
         first.removeFirst(count);
         if (first.size() == 0) {
-            if (moments.pollFirstEntry().getKey() == Turn.ofRecords(first.timeMs)) {
-                portionMs = NEVER;
-            }
+            moments.pollFirstEntry();
+            cover = hasPortion ? first.cover : null;
+            hasPortion = false;
+            leftByCutBytes = 0;
             forget(first);
             if (unspillableBytes != OFFERED) {
                 unspillableBytes = Math.min(unspillableBytes, heapBytes);
@@ -410,27 +454,25 @@ final class Agenda {
     }
 
     private void findNext() {
-        nextTurn = Math.min(
-                moments.isEmpty() ? Turn.NEVER : moments.firstKey(),
-                pages.isEmpty() ? Turn.NEVER : pages.first().firstTurn());
+        nextTurn = Math.min(moments.isEmpty() ? Turn.NEVER : moments.firstKey(), firstPagedTurn());
     }
 
-    /// The same as [#loadPages], for a time whose entries are kept on the heap. Other bins make way for them.
-    private int loadDuePages(long timeMs) {
+    /// The same as [#loadPages], for a turn whose entries are kept on the heap. Other bins make way for them.
+    private int loadDuePages(long turn) {
         long usedBytes = budget.usedBytes();
-        int loaded = loadPages(timeMs);
+        int loaded = loadPages(turn);
         budget.makeRoomFor(this, usedBytes);
         return loaded;
     }
 
-    /// Brings back some of the pages that start by `timeMs`, and returns how many. Events behind a cold page are only
-    /// asked for, since a portion would move them back.
-    private int loadPages(long timeMs) {
+    /// Brings back some of the pages that start by a turn, and returns how many. Those with exact floors behind a cold
+    /// page are only asked for, since a portion would move them back.
+    private int loadPages(long turn) {
         int loaded = 0;
         boolean isBehindCold = false;
         ByteWriter bytes = new ByteWriter();
         for (Page page : pages.stream()
-                .takeWhile(each -> each.firstMs() <= timeMs)
+                .takeWhile(each -> each.firstTurn() <= turn)
                 .limit(PAGES_PER_STEP)
                 .toList()) {
             bytes.truncate(0);
@@ -438,7 +480,7 @@ final class Agenda {
                 case COLD -> isBehindCold = true;
                 case ABSENT -> throw new AssertionError(page + " is missing");
                 case FOUND -> {
-                    if (!isBehindCold || page.least().length == 0) {
+                    if (!isBehindCold || !page.floor().isExact()) {
                         readEntries(new ByteReader().reset(bytes.array(), 0, bytes.length()), this::keep);
                         cells.remove(page.cell());
                         pages.remove(page);
@@ -454,20 +496,25 @@ final class Agenda {
         return loaded;
     }
 
-    /// Moves the later half of its entries to pages, or all if the budget says so, but none that is due soon.
+    /// Moves the later half of its entries to pages, or all if the budget says so, as far as they may leave.
     void spill() {
         long leftBytes = budget.takesAll(heapBytes) ? 0 : Math.max(heapBytes / 2, heapBytes - MOST_SPILLED_BYTES);
         ArrayDeque<Moment> leaving = new ArrayDeque<>();
-        while (heapBytes > leftBytes && !moments.isEmpty() && Turn.timeMs(moments.lastKey()) > keptThroughMs) {
+        while (heapBytes > leftBytes && !moments.isEmpty() && mayLeave(moments.lastKey())) {
             Moment last = moments.pollLastEntry().getValue();
             forget(last);
+            preparedThroughMs = Math.min(preparedThroughMs, last.timeMs - 1);
             leaving.addFirst(last);
         }
-        PageWriter writer = new PageWriter();
+        PageWriter writer = new PageWriter(false);
         leaving.forEach(moment -> moment.rest().forEach(entry -> writer.add(moment.timeMs, entry)));
         writer.flush();
         unspillableBytes = heapBytes > leftBytes ? heapBytes : 0;
         offerIfGrown();
+    }
+
+    private boolean mayLeave(long turn) {
+        return turn > pinnedThroughTurn && (Turn.timeMs(turn) > keptThroughMs || budget.isFarOverdrawn());
     }
 
     static void writeEntry(ByteWriter out, long timeMs, Slice entry) {

@@ -55,7 +55,7 @@ public final class AgendaBudget {
         agendaBytes += bytes;
     }
 
-    /// About how much of a millisecond's events a source's bin takes back from its pages at once.
+    /// About how much of too large a crowd a bin takes back from its pages at once.
     long portionBytes() {
         return Math.min(LARGEST_PORTION_BYTES, limitBytes / 4);
     }
@@ -88,7 +88,16 @@ public final class AgendaBudget {
 
     /// A backlog keeps the budget spent, so reading ahead may overdraw it by a quarter, or a portion if that is more.
     boolean allowsLoadingAhead() {
-        return usedBytes() <= limitBytes + Math.max(limitBytes / 4, LARGEST_PORTION_BYTES);
+        return usedBytes() <= limitBytes + overdraftBytes();
+    }
+
+    /// Whether even entries that are due soon have to go. Reading ahead stops well before, or the two would take turns.
+    boolean isFarOverdrawn() {
+        return usedBytes() > limitBytes + 2 * overdraftBytes();
+    }
+
+    private long overdraftBytes() {
+        return Math.max(limitBytes / 4, LARGEST_PORTION_BYTES);
     }
 
     /// Has other agendas spill until at most `bytes` are used, or the budget is no longer spent.

@@ -74,7 +74,7 @@ final class DueRunner {
             return closeRows(bin, null, limit, hasTime);
         }
         long turn = bin.agenda.nextTurn(); // A page may turn out to begin with a later one.
-        int light = bin.agenda.prepareFirst();
+        int light = bin.agenda.prepareFirst(programs.at(Turn.timeMs(turn)).recordOrder);
         Moment moment = bin.agenda.first();
         if (moment == null || turn < bin.agenda.nextTurn()) {
             return light;

@@ -168,6 +168,11 @@ final class Entries {
         return new Slice().set(record.array(), record.offset() + 1, causeLength(record));
     }
 
+    /// The first bytes of an entry, which its repeats share.
+    static Slice identityOf(Slice entry) {
+        return new Slice().set(entry.array(), entry.offset(), isTimer(entry) ? entry.length() : 1 + causeLength(entry));
+    }
+
     private static int causeLength(Slice record) {
         return ByteBuffer.wrap(record.array()).getInt(endOf(record) - Integer.BYTES);
     }

@@ -103,6 +103,11 @@ final class RecordOrder {
         return stage >= 0 && stage < depths.length ? stage + (isOfTimer ? 0 : depths.length) : EVENTS;
     }
 
+    /// Records go by this, and then by their bytes.
+    int rankOf(Slice record) {
+        return rankOf(originOf(record));
+    }
+
     private int rankOf(int origin) {
         if (origin < depths.length) {
             return origin == TOTALS ? Integer.MIN_VALUE : -depths[origin];

@@ -86,7 +86,7 @@ class AgendaTest {
                 assertThat(!readsAhead || agenda.loadAhead(timeMs + 5_000, 1_000))
                         .isTrue();
                 while (agenda.first() == null) {
-                    agenda.prepareFirst();
+                    agenda.prepareFirst(null);
                 }
                 assertThat(agenda.nextMs()).isEqualTo(timeMs);
                 agenda.remove(agenda.first(), 1);
@@ -181,7 +181,7 @@ class AgendaTest {
     private void takeThrough(Agenda agenda, long throughMs) {
         while (agenda.nextMs() <= throughMs) {
             long timeMs = agenda.nextMs();
-            agenda.prepareFirst();
+            agenda.prepareFirst(null);
             Moment first = agenda.first();
             if (first != null) {
                 int id = ByteBuffer.wrap(first.entry(0).toArray()).getInt();

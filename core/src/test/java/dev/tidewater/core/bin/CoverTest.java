@@ -52,6 +52,16 @@ class CoverTest {
     }
 
     @Test
+    void totalsCoverTheLaterPortionsOfACrowd() {
+        for (int key = 0; key < 20_000; key++) {
+            single(5, "" + key);
+            total(5, "" + key, 0, 4, 20, 1);
+        }
+
+        assertThat(counts()).hasSize(20_000).allMatch(count -> count.endsWith("=20"));
+    }
+
+    @Test
     void aTotalOfAnotherVersionIsRejected() {
         total(5, "a", 0, 4, 20, 2);
 

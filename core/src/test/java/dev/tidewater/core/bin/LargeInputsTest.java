@@ -14,7 +14,6 @@ import dev.tidewater.api.Windows;
 import dev.tidewater.core.bin.OneBin.Event;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.testing.KnownBug;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -136,7 +135,6 @@ class LargeInputsTest {
     }
 
     @Test
-    @KnownBug(id = "K1-20", failsWith = "the heap that the crowd takes")
     void aCrowdOfOneMillisecondStaysWithinTheAgendasBudget() {
         OneBin one = running(context -> LongStream.range(0, 100_000).forEach(tag -> context.setTimer(10, tag)));
         tryOnce(one);
@@ -145,6 +143,40 @@ class LargeInputsTest {
         }
 
         assertThat(one.heapBytes()).as("the heap that the crowd takes").isLessThan(2 << 20);
+    }
+
+    /// The timers are set in no order, each of them twice, and an event keeps trying to pass them.
+    @ParameterizedTest
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void soDoesOneThatIsSetWhenItIsDueSoonOrIsRestored(boolean isDueSoon, boolean isRestored) {
+        int timers = 50_000;
+        long[] set = {0};
+        OneBin one = running(context -> {
+            for (int i = 0; i < 1_000 && set[0] < 2 * timers; i++) {
+                context.setTimer(10, set[0]++ * 77_773 % timers);
+            }
+        });
+        long mostBytes = 0;
+        while (set[0] < 2 * timers) {
+            tryOnce(one);
+            one.bin.prepareThrough(isDueSoon ? 10 : 1);
+            mostBytes = Math.max(mostBytes, one.heapBytes());
+        }
+        if (isRestored) {
+            one.restore(one.bin.capture().get(), 1 << 20);
+        }
+        while (one.bin.nextDueMs() == 10) {
+            one.applyAhead(Event.of(11, "k", ""));
+            one.runner.applyDue(one.bin, 0, 100, () -> true);
+            mostBytes = Math.max(mostBytes, one.heapBytes());
+        }
+
+        assertThat(mostBytes).isLessThan(2 << 20);
+        assertThat(one.outputs.get(OUT))
+                .isEqualTo(LongStream.range(0, timers)
+                        .mapToObj(tag -> "10 k=timer " + tag)
+                        .toList());
+        assertThat(one.cells.cells).isEmpty();
     }
 
     @ParameterizedTest

@@ -3,18 +3,22 @@ package dev.tidewater.core.bin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.Codecs;
 import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.wire.ByteReader;
+import dev.tidewater.core.wire.ExchangeValue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/// A source's events of one millisecond, which are many times its agenda's budget.
+/// Records of one millisecond, which are many times their agenda's budget.
 class PortionsTest {
     private static final int BUDGET_BYTES = 256 << 10;
     private static final int EVENTS = 10_000;
@@ -59,11 +63,53 @@ class PortionsTest {
         assertThat(cells.cells).isEmpty();
     }
 
+    /// The second stage's timers come first, then the first stage's, and then events. By bytes the first two would
+    /// swap.
+    @Test
+    void soDoThoseOfAnExchangeEachOnceInTheOrderOfTheirOrigins() {
+        OneBin one = new OneBin(
+                2,
+                BUDGET_BYTES,
+                in -> in.keyBy("second", value -> value, Codecs.strings(), Codecs.strings())
+                        .keyBy("third", value -> value, Codecs.strings(), Codecs.strings())
+                        .sink("out", Codecs.strings()));
+        for (long i = 0; i < 6 * EVENTS; i++) {
+            one.applyInTurn(exchanged(i * 7_919 % (3 * EVENTS)));
+        }
+        one.cells.isCold = () -> random.nextInt(10) == 0;
+
+        while (one.bin.nextDueMs() == 10) {
+            one.runner.rehearseDue(one.bin, 10, 16, () -> true);
+            one.runner.applyDue(one.bin, 0, 100, () -> true);
+            assertThat(one.heapBytes()).isLessThan(3 * BUDGET_BYTES);
+        }
+
+        assertThat(one.outputs.getLast())
+                .isEqualTo(IntStream.range(0, 3 * EVENTS)
+                        .mapToObj(i -> "10 k=" + i)
+                        .toList());
+    }
+
+    private static OneBin.Event exchanged(long number) {
+        ByteWriter cause = new ByteWriter();
+        if (number < 2 * EVENTS) {
+            Entries.writeTimerCause(cause, number < EVENTS ? 1 : 0, KEY, 1, number);
+        } else {
+            Entries.writeEventCause(cause, new LaneId(0, 0), number);
+        }
+        cause.putInt(0);
+        OneBin.Event plain = OneBin.Event.of(0, "k", "" + number);
+        ByteWriter value = new ByteWriter();
+        ExchangeValue.writeHead(value, ExchangeValue.SINGLE, 10, new Slice().set(cause));
+        plain.value().copyTo(value);
+        return new OneBin.Event(0, 0, plain.key(), new Slice().set(value));
+    }
+
     /// It also loads ahead, as a rehearsal does.
     private Moment prepareFirst() {
         while (true) {
             agenda.loadAhead(11, 256);
-            agenda.prepareFirst();
+            agenda.prepareFirst(null);
             assertThat(budget.usedBytes()).as("the heap that they take").isLessThan(3 * BUDGET_BYTES);
             Moment first = agenda.first();
             if (first != null) {
