@@ -2,6 +2,7 @@ package dev.tidewater.node;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.tidewater.api.guard.FullHeap;
 import dev.tidewater.node.config.UserError;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -24,10 +25,12 @@ final class Crash implements Thread.UncaughtExceptionHandler {
 
     private Crash() {}
 
-    static void install() {
+    static void install() throws InterruptedException {
         Crash crash = new Crash();
-        // Writing and halting load classes when first used. Any call about hooks loads those of halting.
+        // Each of its steps loads classes when first used. Any call about hooks loads those of halting.
         crash.write(0);
+        var _ = isOfMemory(new Error());
+        FullHeap.awaitReport();
         crash.runtime.removeShutdownHook(Thread.currentThread());
         Thread.setDefaultUncaughtExceptionHandler(crash);
     }
@@ -46,10 +49,19 @@ final class Crash implements Thread.UncaughtExceptionHandler {
         } finally {
             try {
                 write(hasSaidWhy ? 0 : heapIsFull.length);
+                if (isOfMemory(error)) {
+                    FullHeap.awaitReport();
+                }
+            } catch (InterruptedException _) {
+                // It ends at once.
             } finally {
                 runtime.halt(1);
             }
         }
+    }
+
+    private static boolean isOfMemory(Throwable error) {
+        return error instanceof OutOfMemoryError || error.getCause() instanceof OutOfMemoryError;
     }
 
     private void write(int length) {

@@ -27,7 +27,7 @@ final class CallWatch {
         static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     }
 
-    private final Guard guard;
+    final Guard guard;
     private long call;
     private int looks;
     private long userNs;
@@ -202,7 +202,7 @@ final class CallWatch {
         return true;
     }
 
-    private static boolean isInitialising(StackTraceElement[] stack) {
+    static boolean isInitialising(StackTraceElement[] stack) {
         for (StackTraceElement frame : stack) {
             if (frame.getMethodName().equals("<clinit>")) {
                 return true;

@@ -1,5 +1,6 @@
 package dev.tidewater.api.guard;
 
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -80,6 +81,10 @@ public final class Guard {
     }
 
     private @Nullable Throwable settle(@Nullable Throwable thrown) {
+        boolean needsRoom = thrown instanceof OutOfMemoryError;
+        if (needsRoom || isTainted()) {
+            FullHeap.releaseReserve();
+        }
         Throwable outcome = stop;
         if (outcome == null) {
             outcome = thrown;
@@ -93,7 +98,13 @@ public final class Guard {
             giveUp(hang);
             return outcome;
         }
-        return isTainted() ? new LimitExceeded.Tainted() : outcome;
+        if (isTainted()) {
+            return new LimitExceeded.Tainted();
+        }
+        if (needsRoom) {
+            FullHeap.restoreReserve();
+        }
+        return outcome;
     }
 
     void taint() {
@@ -166,6 +177,22 @@ public final class Guard {
         });
         if (thrown instanceof LimitExceeded stopped && whole.call() % 2 == 1) {
             whole.stop = stopped;
+        }
+        return thrown;
+    }
+
+    /// Runs a part of a call that only shows a value, and is stopped after so long without harm to the call or its
+    /// process. Returns what it threw, or null. Only a class that it leaves half initialised stops the call too.
+    public static @Nullable Throwable runToShow(Duration time, Runnable part) {
+        Guard whole = ofThisThread();
+        Throwable thrown = onDeepThread(whole.limits.stackBytes(), () -> {
+            ofThisThread().limits = whole.limits.withTime(time);
+            return ofThisThread().run(part);
+        });
+        if (thrown instanceof LimitExceeded stopped && CallWatch.isInitialising(stopped.getStackTrace())) {
+            whole.stop = stopped;
+        } else if (thrown instanceof OutOfMemoryError && !whole.isTainted()) {
+            FullHeap.restoreReserve();
         }
         return thrown;
     }

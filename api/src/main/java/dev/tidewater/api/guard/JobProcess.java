@@ -11,6 +11,13 @@ public final class JobProcess {
     /// from then on, and the process is about to be replaced.
     volatile boolean isTainted;
 
+    /// For a worker that has this JVM to itself, and so answers for a [FullHeap].
+    public static JobProcess ofThisJvm() {
+        JobProcess process = new JobProcess();
+        FullHeap.prepare(process);
+        return process;
+    }
+
     /// Adds the calling thread.
     public void join() {
         Guard.ofThisThread().process = this;

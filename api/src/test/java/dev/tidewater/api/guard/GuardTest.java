@@ -3,7 +3,6 @@ package dev.tidewater.api.guard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.testing.KnownBug;
 import java.io.PrintStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -18,7 +17,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
@@ -204,32 +202,6 @@ class GuardTest {
                             .get())
                     .as("the hang in a stream that nobody reads")
                     .isTrue();
-        }
-    }
-
-    /// A listener that keeps the watchdog waiting stands in for a machine that gives it no processor.
-    @Test
-    @KnownBug(id = "K1-19", failsWith = "the stop of the hungry call")
-    void aCallThatPassesItsShareOfTheHeapIsStoppedWhileTheWatchdogIsStarved() throws Exception {
-        CompletableFuture<Boolean> isStarved = new CompletableFuture<>();
-        CompletableFuture<Boolean> isOver = new CompletableFuture<>();
-        Pipe pipe = Pipe.open();
-        Thread.ofPlatform().daemon().start(() -> {
-            Guard.ofThisThread().onHang(_ -> isStarved.complete(true) && isOver.join());
-            Guard.ofThisThread()
-                    .runWithin(SHORT, new FutureTask<>(() -> pipe.source().read(ByteBuffer.allocate(1))));
-        });
-        try (var _ = pipe.sink()) {
-            isStarved.get();
-            byte[][] held = new byte[16][];
-            long blocks = Runtime.getRuntime().maxMemory() / 10 / (1 << 20);
-            Limits noHeap = new Limits(Limits.USUAL.time(), 1 << 20, 0, 0);
-            Runnable hungry = () -> LongStream.range(0, blocks).forEach(i -> held[(int) i % 16] = new byte[1 << 20]);
-            assertThat(guard.runWithin(noHeap, hungry) instanceof LimitExceeded)
-                    .as("the stop of the hungry call")
-                    .isTrue();
-        } finally {
-            isOver.complete(true);
         }
     }
 

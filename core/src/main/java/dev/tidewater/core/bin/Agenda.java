@@ -366,8 +366,7 @@ final class Agenda {
     }
 
     /// Keeps those of the first moment's entries that precede all in its pages, and moves the others there. If there
-    /// are none, its first entry stays and waits for its repeats, so that no cut is in vain. Returns how many it
-    had.
+    /// are none, its first entry stays and waits for its repeats, so that no cut is in vain. Returns its size.
     private int cutPortion(Moment crowd) {
         moments.remove(nextTurn);
         forget(crowd);

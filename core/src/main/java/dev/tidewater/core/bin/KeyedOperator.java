@@ -14,7 +14,10 @@ import dev.tidewater.api.graph.ExpiringStates;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.graph.OwnTimers;
+import dev.tidewater.api.guard.Failure;
+import dev.tidewater.api.guard.Guard;
 import dev.tidewater.core.log.Slice;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -26,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Each access calls its codec itself. Small enough to be inlined into the function, it then has a known codec to call.
 final class KeyedOperator implements Consumer<Object>, Context<Object, Object> {
+    private static final Duration SHOWING_TIME = Duration.ofSeconds(1);
+
     private final Node.Keyed node;
     private final int operatorNumber;
     private final int profiled;
@@ -104,9 +109,20 @@ final class KeyedOperator implements Consumer<Object>, Context<Object, Object> {
             if (value != null) {
                 into.put(
                         nameOf(state),
-                        value instanceof byte[] bytes ? HexFormat.of().formatHex(bytes) : value.toString());
+                        value instanceof byte[] bytes ? HexFormat.of().formatHex(bytes) : textOf(value));
             }
         }
+    }
+
+    /// A `toString` that does not end is no input, so nothing would keep it from restarting the worker each time.
+    private static String textOf(Object value) {
+        StringBuilder text = new StringBuilder();
+        Throwable thrown = Guard.runToShow(SHOWING_TIME, () -> text.append(value));
+        if (thrown != null) {
+            throw new IllegalStateException(
+                    "a value's toString failed: " + new Failure(Failure.Kind.CERTAIN, thrown).reason());
+        }
+        return text.toString();
     }
 
     @Override

@@ -152,12 +152,12 @@ class LargeInputsTest {
         int timers = 50_000;
         long[] set = {0};
         OneBin one = running(context -> {
-            for (int i = 0; i < 1_000 && set[0] < 2 * timers; i++) {
+            for (int i = 0; i < 1_000 && set[0] < 2L * timers; i++) {
                 context.setTimer(10, set[0]++ * 77_773 % timers);
             }
         });
         long mostBytes = 0;
-        while (set[0] < 2 * timers) {
+        while (set[0] < 2L * timers) {
             tryOnce(one);
             one.bin.prepareThrough(isDueSoon ? 10 : 1);
             mostBytes = Math.max(mostBytes, one.heapBytes());
@@ -166,7 +166,7 @@ class LargeInputsTest {
             one.restore(one.bin.capture().get(), 1 << 20);
         }
         while (one.bin.nextDueMs() == 10) {
-            one.applyAhead(Event.of(11, "k", ""));
+            one.applyAhead(Event.of(11, "other", ""));
             one.runner.applyDue(one.bin, 0, 100, () -> true);
             mostBytes = Math.max(mostBytes, one.heapBytes());
         }

@@ -49,7 +49,7 @@ public final class WorkerNode {
                 memory,
                 MemoryWatch.start(memory),
                 new BackgroundVersions(cluster.versions().guarded()),
-                new JobProcess(),
+                JobProcess.ofThisJvm(),
                 CpuWatch.start(memory.threads()),
                 restart);
         dropOtherCaches(data, cluster.job());
