@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /// Where a keyed table's change lies in its topic. Changes count at their producers' timestamps, so one may overtake
 /// an earlier one of its key, and a join tells that by their places.
 ///
-/// @param eraMs the time of the savepoint that the job began with, or 0. Offsets of two eras cannot be compared.
+/// @param eraMs the time of the savepoint that the job was restored from, or 0. Offsets of two eras cannot be
+///     compared. A resize begins no era, since the ferries of both layouts copy the same changes for a while.
 /// @param overtakesToMs no earlier change of the partition counts after this time
 public record ChangePlace(int partition, long eraMs, long offset, long overtakesToMs) {
     public static final int BYTES = Integer.BYTES + 3 * Long.BYTES;

@@ -1,6 +1,7 @@
 package dev.tidewater.core.bridge;
 
 import dev.tidewater.api.graph.ChangePlace;
+import dev.tidewater.core.model.JobSpec;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -15,14 +16,12 @@ final class ChangeOrder {
     }
 
     /// The place of a partition's next change, whose copy has the time `copyMs`.
-    ///
-    /// @param eraMs see [ChangePlace#eraMs]
-    ChangePlace place(int partition, long eraMs, long offset, long copyMs) {
+    ChangePlace place(JobSpec spec, int partition, long offset, long copyMs) {
         // A savepoint holds the changes that were dated ahead, but not the ferry's note of them.
-        long savedMs = eraMs > 0 ? eraMs + BridgeClock.MOST_AHEAD_MS : 0;
+        long savedMs = spec.startMs() > 0 ? spec.startMs() + BridgeClock.MOST_AHEAD_MS : 0;
         long earlierMs = Math.max(savedMs, latestMs.getOrDefault(partition, 0L));
         latestMs.merge(partition, copyMs, Math::max);
-        return new ChangePlace(partition, eraMs, offset, earlierMs);
+        return new ChangePlace(partition, spec.restoredMs(), offset, earlierMs);
     }
 
     /// For each partition, the latest time of its copies.

@@ -400,8 +400,7 @@ public final class Ferry implements AutoCloseable {
                     .write(origin, signer, new LaneId(share.home().index(), home), key, value);
             originBytes.set(origin);
             ChangePlace place = clock.isChange(record, tableStamps.get(partition))
-                    ? clock.changeOrder.place(
-                            partition, spec.startMs(bridged.topic()), originOffset(bridged, record.offset()), timeMs)
+                    ? clock.changeOrder.place(spec, partition, originOffset(bridged, record.offset()), timeMs)
                     : null;
             homes[home].append(
                     key, value, RollbackHeader.with(rewinds.rollbackNumber(), headersOf(record, mostBytes, place)));

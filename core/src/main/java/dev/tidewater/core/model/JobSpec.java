@@ -228,6 +228,15 @@ public record JobSpec(
                 historyEnds);
     }
 
+    /// The time of the savepoint that the job was restored from, or 0. A resize does not change it.
+    public long restoredMs() {
+        Resizing resizing = resizing();
+        if (resizing != null) {
+            return resizing.restoredMs();
+        }
+        return restoration == null ? 0 : restoration.timeMs();
+    }
+
     /// The time of the job's lanes before their first records, unless its [Beginning] gives them another.
     public long startMs() {
         return restoration == null ? 0 : restoration.timeMs() - 1;

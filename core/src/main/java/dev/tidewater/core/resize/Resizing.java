@@ -18,20 +18,23 @@ import org.jspecify.annotations.Nullable;
 /// @param places by stage, where the savepoint's time fell in each former lane
 /// @param takeover null while the job only follows
 /// @param predecessor null if it was resized before the sixth rules
+/// @param restoredMs see [JobSpec#restoredMs]
 public record Resizing(
         int firstIncarnation,
         int formerLanes,
         List<JobVersion> upgrades,
         Map<Integer, List<LanePlace>> places,
         @Nullable Takeover takeover,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Predecessor predecessor) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Predecessor predecessor,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long restoredMs) {
     public Resizing(
             int firstIncarnation,
             int formerLanes,
             List<JobVersion> upgrades,
             Map<Integer, List<LanePlace>> places,
-            @Nullable Takeover takeover) {
-        this(firstIncarnation, formerLanes, upgrades, places, takeover, null);
+            @Nullable Takeover takeover,
+            long restoredMs) {
+        this(firstIncarnation, formerLanes, upgrades, places, takeover, null, restoredMs);
     }
 
     public static @Nullable Predecessor predecessorIn(JobSpec spec) {
@@ -51,10 +54,10 @@ public record Resizing(
     }
 
     public Resizing with(Takeover agreed) {
-        return new Resizing(firstIncarnation, formerLanes, upgrades, places, agreed, predecessor);
+        return new Resizing(firstIncarnation, formerLanes, upgrades, places, agreed, predecessor, restoredMs);
     }
 
     Resizing after(Predecessor former) {
-        return new Resizing(firstIncarnation, formerLanes, upgrades, places, takeover, former);
+        return new Resizing(firstIncarnation, formerLanes, upgrades, places, takeover, former, restoredMs);
     }
 }

@@ -52,7 +52,8 @@ public final class Successor {
                 spec.lanes(),
                 saved.upgrades(),
                 places,
-                null);
+                null,
+                spec.restoredMs());
         Restoration restored = spec.restoration();
         return spec.resized(
                 run.sizes(),

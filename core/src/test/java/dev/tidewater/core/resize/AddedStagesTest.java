@@ -56,7 +56,7 @@ class AddedStagesTest {
         Graph upgraded = new GraphChange(graphOf("first"), graphOf("first", "second"), Set.of()).next();
         Takeover takeover = new Takeover(each(stages, 2_000L), each(stages, List.of(9L)), Map.of(), Map.of());
         LanePlace place = new LanePlace(5, 5, JobVersion.newestOf(List.of()));
-        Resizing resizing = new Resizing(1, 1, List.of(), each(stages, List.of(place)), takeover);
+        Resizing resizing = new Resizing(1, 1, List.of(), each(stages, List.of(place)), takeover, 0);
         Restoration start = new Restoration(
                 "url",
                 "id",

@@ -41,7 +41,7 @@ public final class Annexed implements Job {
                         List.of(),
                         plain.annexesFor(2, lanes, _ -> partitions),
                         null,
-                        new Resizing(2, partitions, List.of(), Map.of(0, List.of()), null)));
+                        new Resizing(2, partitions, List.of(), Map.of(0, List.of()), null, 0)));
         return new Layout(plain.graph(), plain.spec().restoredBy(start));
     }
 }
