@@ -14,3 +14,4 @@
 ## Still open
 
 `Cover` keeps each key that has got a total in the present millisecond, outside the budget. It takes millions of such keys in one bin to fill a heap.
+No fix was tried. `CoverTest.theKeysOfACrowdOfTotalsCountAgainstTheBudgetOrAreStored` is expected to fail.

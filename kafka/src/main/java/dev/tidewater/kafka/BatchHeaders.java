@@ -82,6 +82,13 @@ final class BatchHeaders {
         return null;
     }
 
+    /// Marks a batch as compaction does, so that its landmark's checksum does not count.
+    static void markRewritten(byte[] batch) {
+        ByteBuffer header = ByteBuffer.wrap(batch);
+        header.putShort(BatchFormat.ATTRIBUTES, (short) (header.getShort(BatchFormat.ATTRIBUTES) | DELETE_HORIZON_BIT));
+        header.putInt(BatchFormat.CRC, BatchFormat.checksum(batch, 0, batch.length));
+    }
+
     /// Where the batch ends in the buffer, or -1 if it is cut short.
     private static int endOf(ByteBuffer fetched, int at) {
         int left = fetched.limit() - at;

@@ -1,22 +1,56 @@
 package dev.tidewater.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.api.ByteWriter;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.AbstractLegacyRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 
 /// Brokers before Kafka 0.11 wrote formats 0 and 1, and later ones hand those out as they are. A bridged topic can
 /// still hold some.
 final class OldFormats {
     /// What is left of a fetch after so much has been converted is fetched again.
     private static final int ENOUGH_BYTES = 1 << 20;
+
+    /// One batch in today's format. A large one is compressed again, so that a [Decompressor] reads it in pieces.
+    private static final class Conversion {
+        private final boolean isLarge;
+        private @Nullable MemoryRecordsBuilder builder;
+
+        Conversion(OldRecords records) {
+            isLarge = records.expandedBytes() > Decompressor.MAX_RECORD_BYTES;
+            records.forEach(this::append);
+        }
+
+        private void append(SimpleRecord record, long offset) {
+            if (builder == null) {
+                builder = MemoryRecords.builder(
+                        ByteBuffer.allocate(BatchFormat.RECORDS),
+                        isLarge ? Compression.gzip().level(1).build() : Compression.NONE,
+                        TimestampType.CREATE_TIME,
+                        offset);
+            }
+            builder.appendWithOffset(offset, record);
+        }
+
+        byte[] bytes() {
+            byte[] batch = Utils.toArray(requireNonNull(builder).build().buffer());
+            if (isLarge) {
+                BatchHeaders.markRewritten(batch); // Another machine or release may compress it to other bytes.
+            }
+            return batch;
+        }
+    }
 
     private OldFormats() {}
 
@@ -40,21 +74,10 @@ final class OldFormats {
     private static MemoryRecords converted(MemoryRecords fetched) {
         ByteWriter out = new ByteWriter();
         for (RecordBatch batch : fetched.batches()) {
-            if (batch.magic() == BatchFormat.VERSION || out.length() >= ENOUGH_BYTES) {
+            if (!(batch instanceof AbstractLegacyRecordBatch old) || out.length() >= ENOUGH_BYTES) {
                 break;
             }
-            batch.ensureValid();
-            try (MemoryRecordsBuilder builder = MemoryRecords.builder(
-                    ByteBuffer.allocate(BatchFormat.RECORDS + batch.sizeInBytes()),
-                    Compression.NONE,
-                    TimestampType.CREATE_TIME,
-                    batch.baseOffset())) {
-                for (Record record : batch) {
-                    long stampMs = Math.max(RecordBatch.NO_TIMESTAMP, record.timestamp());
-                    builder.appendWithOffset(record.offset(), stampMs, record.key(), record.value());
-                }
-                out.putBytes(Utils.toArray(builder.build().buffer()));
-            }
+            out.putBytes(new Conversion(new OldRecords(old)).bytes());
         }
         return MemoryRecords.readableRecords(ByteBuffer.wrap(out.toArray()));
     }

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class OldFormatsTest {
     @ParameterizedTest
-    @CsvSource({"0, none, -1", "0, gzip, -1", "1, none, 1000", "1, gzip, 1000"})
+    @CsvSource({"0, none, -1", "0, gzip, -1", "1, none, 1000", "1, gzip, 1000", "0, lz4, -1", "1, snappy, 1000"})
     void theirRecordsKeepTheirOffsetsAndStamps(byte format, String codec, long stampMs) {
         assertThat(read(three(format, codec))).containsExactly("6 " + stampMs + " b", "7 " + stampMs + " c");
     }
@@ -42,6 +42,17 @@ class OldFormatsTest {
         byte[] bytes = three((byte) 1, "none");
         bytes[bytes.length - 1] ^= 1;
         assertThatThrownBy(() -> read(bytes)).isInstanceOf(DamagedBatchException.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, -1", "1, 1000"})
+    void aLargeBatchIsReadPastARecordThatIsTooLarge(byte format, long stampMs) {
+        SimpleRecord vast = new SimpleRecord(1_000, new byte[1], new byte[2 * Decompressor.MAX_RECORD_BYTES]);
+        SimpleRecord small = new SimpleRecord(1_000, new byte[1], new byte[] {'b'});
+        MemoryRecords batch =
+                MemoryRecords.withRecords(format, 5L, Compression.of("gzip").build(), vast, small);
+
+        assertThat(read(Utils.toArray(batch.buffer()))).containsExactly("6 " + stampMs + " b");
     }
 
     private static byte[] three(byte format, String codec) {

@@ -7,7 +7,6 @@ import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.kafka.ScriptedBroker.Belief;
-import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -87,7 +86,6 @@ class OtherKafkasTest {
     }
 
     @Test
-    @KnownBug(id = "users-5", failsWith = "the bytes held for one old batch")
     void aLargeBatchOfAnOldFormatIsNotDecompressedWhole() {
         SimpleRecord[] records = new SimpleRecord[512];
         Arrays.fill(records, new SimpleRecord(1_000, new byte[1], new byte[64 << 10]));

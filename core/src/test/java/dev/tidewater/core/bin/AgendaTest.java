@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.wire.ByteReader;
+import dev.tidewater.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
@@ -67,6 +68,25 @@ class AgendaTest {
         }
 
         assertThat(budget.usedBytes()).isLessThan(650_000);
+    }
+
+    @Test
+    @KnownBug(id = "storage-7", failsWith = "the heap that the pages take")
+    void soDoTheirListsOfPages() {
+        int bytesPerPage = 70;
+        AgendaBudget budget = new AgendaBudget(64_000);
+        List<MapCells> bins = Stream.generate(MapCells::new).limit(100).toList();
+        List<Agenda> agendas =
+                bins.stream().map(bin -> new Agenda(bin, budget, false)).toList();
+        for (int id = 0; id < 15_000; id++) {
+            add(agendas.get(id % 100), 1 + id, id);
+        }
+
+        assertThat(bins.stream()
+                        .mapToInt(bin -> bin.cells.size() * bytesPerPage)
+                        .sum())
+                .as("the heap that the pages take")
+                .isLessThan(64_000);
     }
 
     /// A backlog of many bins, whose entries take turns.

@@ -12,6 +12,7 @@ import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.Block;
 import dev.tidewater.core.wire.ExchangeValue;
 import dev.tidewater.core.wire.Total;
+import dev.tidewater.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +60,25 @@ class CoverTest {
         }
 
         assertThat(counts()).hasSize(20_000).allMatch(count -> count.endsWith("=20"));
+    }
+
+    /// Each key that has got a total stays on the heap until its millisecond is over.
+    @Test
+    @KnownBug(id = "K1-20", failsWith = "the bytes that are counted or stored")
+    void theKeysOfACrowdOfTotalsCountAgainstTheBudgetOrAreStored() {
+        for (int key = 0; key < 1_000; key++) {
+            total(5, "%05000d".formatted(key), 0, 4, 20, 2);
+        }
+        while (bin.outputs.get(Stage.REJECTS).size() < 999) {
+            bin.runner.applyDue(bin.bin, 0, 1, () -> true);
+        }
+
+        long storedBytes = bin.cells.cells.entrySet().stream()
+                .mapToLong(cell -> cell.getKey().remaining() + cell.getValue().length)
+                .sum();
+        assertThat(bin.heapBytes() + storedBytes)
+                .as("the bytes that are counted or stored")
+                .isGreaterThan(999 * 5_000);
     }
 
     @Test
