@@ -34,6 +34,7 @@ public final class ApiHandler implements HttpHandler {
     private static final String BEARER = "Bearer ";
 
     private final List<Route> routes;
+    private final List<String> origins;
     private final Token token;
     private final Supplier<Standing> standing;
     private final ApiClient peers;
@@ -51,6 +52,7 @@ public final class ApiHandler implements HttpHandler {
                         .withStatus(standing.get() == Standing.LEADS ? HTTP_OK : HTTP_NOT_AUTHORITATIVE));
         this.routes.add(leader.orReadOnly(leader.handler()));
         this.routes.addAll(Dashboard.routes());
+        this.origins = config.get(Setting.API).stream().map(Dashboard::originOf).toList();
         this.token = token;
         this.standing = standing;
         this.peers = new ApiClient(config, token, true);
@@ -65,7 +67,11 @@ public final class ApiHandler implements HttpHandler {
             Headers headers = exchange.getResponseHeaders();
             headers.set("Content-Type", reply.contentType());
             headers.set("X-Content-Type-Options", "nosniff");
-            headers.set("Content-Security-Policy", Dashboard.POLICY);
+            headers.set("Content-Security-Policy", Dashboard.policy(origins));
+            String origin = exchange.getRequestHeaders().getFirst("Origin");
+            if (origin != null && origins.contains(origin) && Dashboard.PEER_PATH.equals(exchange.getRequestURI().getPath())) {
+                headers.set("Access-Control-Allow-Origin", origin);
+            }
             headers.set("Cache-Control", "no-store");
             if (reply.status() == HTTP_UNAUTHORIZED) {
                 headers.set("WWW-Authenticate", "Bearer");

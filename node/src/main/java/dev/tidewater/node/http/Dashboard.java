@@ -1,5 +1,6 @@
 package dev.tidewater.node.http;
 
+import java.util.Locale;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -16,10 +17,8 @@ import java.util.stream.Stream;
 
 /// The dashboard's files. They say nothing about the cluster, so they need no token; the page sends it with each call.
 public final class Dashboard {
-    /// Lets a page load only these files and call only this API, and makes the browser refuse to turn text into markup.
-    static final String POLICY = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self';"
-            + " connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
-            + " require-trusted-types-for 'script'";
+    /// Where a page whose coordinator is frozen asks whether another one answers.
+    static final String PEER_PATH = "/peer";
 
     private static final List<String> SCRIPTS = List.of(
             "main",
@@ -40,10 +39,27 @@ public final class Dashboard {
 
     private Dashboard() {}
 
+    /// Lets a page load only these files and call only the cluster's coordinators, and makes the browser refuse to turn
+    /// text into markup.
+    static String policy(List<String> origins) {
+        return "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self';"
+                + " connect-src 'self' " + String.join(" ", origins)
+                + "; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
+    }
+
+    /// An address as a browser names it in the header `Origin`.
+    static String originOf(URI api) {
+        int usualPort = "https".equals(api.getScheme()) ? 443 : 80;
+        return (api.getScheme() + "://" + api.getRawAuthority())
+                .replaceFirst(":" + usualPort + "$", "")
+                .toLowerCase(Locale.ROOT);
+    }
+
     public static List<Route> routes() {
         return Stream.concat(
                         Stream.of(
-                                file("/", "index.html", "text/html"),
+                                new Route("GET", PEER_PATH, Route.Access.OPEN, Set.of(), _ -> new Reply(HTTP_OK, "text/plain", "tidewater")),
+file("/", "index.html", "text/html"),
                                 file("/style.css", "style.css", "text/css"),
                                 file("/icon.svg", "icon.svg", "image/svg+xml")),
                         SCRIPTS.stream().map(name -> file("/" + name + ".js", name + ".js", "text/javascript")))

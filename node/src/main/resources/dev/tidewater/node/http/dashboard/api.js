@@ -3,9 +3,11 @@
 const TOKEN = 'token';
 const READ_TIMEOUT_MS = 10_000;
 const COMMAND_TIMEOUT_MS = 15_000;
+const PEER_TIMEOUT_MS = 3000;
 
 export class Unauthorized extends Error {}
 export class Forbidden extends Error {}
+export class Unanswered extends Error {}
 
 export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
 export const keepToken = token => sessionStorage.setItem(TOKEN, token);
@@ -21,7 +23,7 @@ export function takeTokenFromLink() {
 }
 
 export const get = (path, query = {}) => call('GET', path, query, AbortSignal.timeout(READ_TIMEOUT_MS)).catch(error => {
-  throw error.name === 'TimeoutError' ? new Error(`${location.host} does not answer.`) : error;
+  throw error.name === 'TimeoutError' ? new Unanswered(`${location.host} does not answer.`) : error;
 });
 
 export const post = (path, query = {}) => call('POST', path, query, AbortSignal.timeout(COMMAND_TIMEOUT_MS)).catch(error => {
@@ -30,6 +32,13 @@ export const post = (path, query = {}) => call('POST', path, query, AbortSignal.
 
 // A link that opens this page on another coordinator.
 export const linkTo = address => new URL(`/#${new URLSearchParams({[TOKEN]: sessionStorage.getItem(TOKEN)})}`, address);
+
+// The first of these links at which a coordinator answers that knows this page's address, or null. It sends no token.
+export const firstPeer = links => Promise.any(links.map(async link => {
+  const response = await fetch(new URL('/peer', link.origin), {redirect: 'error', signal: AbortSignal.timeout(PEER_TIMEOUT_MS)});
+  if (await response.text() !== 'tidewater') throw new Error(`${link.host} is no coordinator.`);
+  return link;
+})).catch(() => null);
 
 async function call(method, path, query, signal) {
   const token = sessionStorage.getItem(TOKEN) ?? '';

@@ -12,16 +12,30 @@ export function lagOf({running, workers}) {
 
 export const isParked = input => ['parked', 'counted-on'].includes(input.state);
 
+const downOf = status => status.workers.filter(worker => !worker.alive && !worker.draining);
+
+export const problemsOf = status => [...status.problems, ...downOf(status).map(({name}) => `${name} is down`)];
+
+const RESIZE_STEPS = {SAVING: 'is taking its savepoint', DIVIDING: 'is dividing the state', FOLLOWING: 'is catching up', DECIDED: 'is taking over'};
+
+// What a resize is doing, or why it has failed. It is null if there is nothing to say.
+export function resizeOf({resize}) {
+  if (!resize || resize.state === 'DONE') return null;
+  const step = RESIZE_STEPS[resize.state] ?? `has failed: ${resize.reason}`;
+  return `The resize to ${plural(resize.sizes.lanes, 'lane')} and ${plural(resize.sizes.bins, 'bin')} ${step}.`;
+}
+
 // The words and their tone. It is good only if nothing is known to be wrong, and nothing is unknown.
 export function healthOf(status) {
   const lagMs = lagOf(status);
   const parked = status.stuck.filter(isParked).length;
-  const down = status.workers.filter(worker => !worker.alive && !worker.draining);
+  const down = downOf(status);
   if (status.savepoints.stoppedMs > 0) return ['stopped at its final savepoint', 'faint'];
   if (!status.running) return [status.binsWaiting > 0 ? `${plural(status.binsWaiting, 'bin')} waiting` : 'in doubt', 'bad'];
   if (parked > 0) return [`${plural(parked, 'input')} parked`, 'bad'];
   if (lagMs >= LATE_MS) return [`${millis(lagMs)} behind`, 'warn'];
-  if (status.problems.length > 0) return [plural(status.problems.length, 'problem'), 'warn'];
+  if (status.problems.length > 0) return [plural(problemsOf(status).length, 'problem'), 'warn'];
   if (down.length > 0) return [`${down.length === 1 ? down[0].name : plural(down.length, 'worker')} down`, 'warn'];
+  if (status.resize?.state in RESIZE_STEPS) return ['resizing', 'busy'];
   return lagMs === null ? ['waiting for figures', 'warn'] : ['running', 'good'];
 }

@@ -1,6 +1,6 @@
 // Signs in, then redraws the page from the API every second.
 
-import {Forbidden, Unauthorized, forgetToken, get, hasToken, keepToken, linkTo, takeTokenFromLink} from './api.js';
+import {Forbidden, Unanswered, Unauthorized, firstPeer, forgetToken, get, hasToken, keepToken, linkTo, takeTokenFromLink} from './api.js';
 import {drawChart} from './chart.js';
 import {epoch, showFailure} from './commands.js';
 import {$, html, show} from './dom.js';
@@ -18,6 +18,9 @@ const REFRESH_MS = 1000;
 const FRESH_MS = 3000;
 
 let coordinators = [];
+// The other coordinator that answered when they were last asked.
+let peer = null;
+let lastError = null;
 
 async function refresh() {
   const before = epoch();
@@ -40,9 +43,21 @@ async function refresh() {
   } catch (error) {
     if (error instanceof Unauthorized) signOut(true);
     else showOffline(error);
+    if (error instanceof Unanswered) await leaveForPeer();
   } finally {
     clearTimeout(late);
   }
+}
+
+// The first may be a shared address, which a frozen coordinator can hold.
+const otherLinks = () => coordinators.toReversed().map(linkTo).filter(link => link.origin !== location.origin);
+
+const findPeer = async () => peer = await firstPeer(otherLinks());
+
+// The page stays while it shows a command's error, which the operator has yet to read.
+async function leaveForPeer() {
+  const link = await findPeer();
+  if (link && hasToken() && $('failure').hidden) location.assign(link);
 }
 
 function showCluster(shown) {
@@ -52,13 +67,18 @@ function showCluster(shown) {
 
 // Figures that are no longer fresh are dimmed, so that nobody takes them for the present.
 function showOffline(error) {
+  lastError = error;
   $('offline').hidden = error === null;
   $('cluster').classList.toggle('stale', error !== null);
   $('controls').classList.toggle('stale', error !== null);
   if (error === null) return;
   if (error instanceof Forbidden) return show($('offline'), error.message);
-  // The first may be a shared address, which a frozen coordinator can hold.
-  const others = coordinators.toReversed().map(linkTo).filter(link => link.origin !== location.origin);
+  drawOffline(error);
+  findPeer().then(() => lastError === error && drawOffline(error));
+}
+
+function drawOffline(error) {
+  const others = peer ? [peer] : otherLinks();
   show($('offline'), `No answer from the leading coordinator; trying again. ${error.message}`,
     ...others.flatMap((link, index) => [index === 0 ? ' Or go to ' : ', ', html('a', {href: link}, link.host)]));
 }

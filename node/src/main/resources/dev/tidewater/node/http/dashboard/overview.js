@@ -4,7 +4,7 @@ import {post} from './api.js';
 import {onCommand} from './commands.js';
 import {$, facts, html, pill, show} from './dom.js';
 import {count, micros, millis, rate, size} from './format.js';
-import {healthOf, lagOf} from './health.js';
+import {healthOf, lagOf, problemsOf, resizeOf} from './health.js';
 import {rejectsOf} from './inputs.js';
 
 // `latest` is the newest latency sample, if there is one.
@@ -21,7 +21,7 @@ export function drawOverview(status, latest) {
     'Events': lagMs === null ? 'unknown' : rate(total('eventsPerSecond')),
     'p99': status.running && latest?.p99Us ? micros(latest.p99Us) : '–',
     'Lag': lagMs === null ? 'unknown' : millis(lagMs),
-    'Rejected': status.counts.length === 0 ? 'unknown' : count(rejectsOf(status.counts)),
+    [status.resize?.state === 'DONE' ? 'Rejected since the resize' : 'Rejected']: status.counts.length === 0 ? 'unknown' : count(rejectsOf(status.counts)),
     'Workers up': `${count(alive.length)} of ${count(status.workers.length)}`,
     'Bins without a standby': count(status.binsWithoutStandby),
     'State': size(total('stateBytes')),
@@ -29,8 +29,13 @@ export function drawOverview(status, latest) {
     'Handoffs on time': `${count(status.handoffs - status.handoffsFellBack)} of ${count(status.handoffs)}`,
   }));
 
-  $('problems').hidden = status.problems.length === 0;
-  show($('problem-list'), ...status.problems.map(problem => html('li', {}, problem)));
+  const resize = resizeOf(status);
+  $('resize').hidden = resize === null;
+  show($('resize-text'), resize ?? '');
+
+  const problems = problemsOf(status);
+  $('problems').hidden = problems.length === 0;
+  show($('problem-list'), ...problems.map(problem => html('li', {}, problem)));
 
   $('suggestions').hidden = status.suggestions.length === 0;
   show($('suggestion-list'), ...status.suggestions.map(suggestion => html('p', {}, suggestion)));

@@ -14,7 +14,7 @@ const MEASURES = {
   eventsPerSecond: {name: 'Events', text: rate, isKnown: hasReported},
   stateBytes: {name: 'State', text: size},
   bins: {name: 'Bins', text: count},
-  p99Us: {name: 'p99', text: micros, isKnown: hasReported},
+  p99Us: {name: 'p99', text: micros, isKnown: worker => hasReported(worker) && worker.p99Us > 0},
   lagMs: {name: 'Lag', text: millis, isKnown: worker => worker.alive && !worker.lagUnknown},
 };
 const TONES = {up: 'good', down: 'bad', slow: 'warn', stopping: 'warn', draining: 'warn', drained: 'warn'};
@@ -84,7 +84,7 @@ function drawChosen(worker) {
     'Threads': count(worker.threads),
     'Copy limit': `${size(worker.copyBytesPerSecond)}/s`,
     ...hasReported(worker) && {'Its slowest thread spends its time on': shares(worker.account.spentUs)},
-    ...worker.demoted && {'Slow because': worker.demoted},
+    ...worker.alive && worker.demoted && {'Slow because': worker.demoted},
     ...worker.evicted && {'Last evicted': `${moment(worker.evicted.timeMs)}: ${worker.evicted.reason}`},
   }));
 }

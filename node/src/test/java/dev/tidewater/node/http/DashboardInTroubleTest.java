@@ -8,7 +8,6 @@ import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Token;
 import dev.tidewater.node.local.Ports;
-import dev.tidewater.testing.KnownBug;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -20,9 +19,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/// The dashboard's open bugs, in a real browser over a made-up cluster.
+/// The dashboard during a resize or a fault, in a real browser over a made-up cluster.
 @Tag("slow")
-class DashboardShortfallsTest {
+class DashboardInTroubleTest {
     private static final Token TOKEN = Token.random();
     private static Browser browser;
 
@@ -48,7 +47,6 @@ class DashboardShortfallsTest {
     }
 
     @Test
-    @KnownBug(id = "page-6", failsWith = "the page during a resize")
     void aResizeThatIsUnderWayIsShown() {
         ResizeRun run = ResizeRun.of(1, new Sizes(4, 256, 4, 256), ResizeRun.State.FOLLOWING, 0);
         try (var _ = serve(
@@ -59,12 +57,11 @@ class DashboardShortfallsTest {
                                     "import('/api.js').then(api => api.get('status')).then(status => arguments[0](status.resize?.sizes.bins))"))
                     .isEqualTo(256L);
 
-            assertThat(browser.text("body")).as("the page during a resize").containsIgnoringCase("resiz");
+            assertThat(browser.text("body")).as("the page during a resize").contains("The resize to 4 lanes and 256 bins is catching up.");
         }
     }
 
     @Test
-    @KnownBug(id = "page-7", failsWith = "the page has found the new leader")
     void aFrozenLeadersPageFindsItsSuccessor() {
         try (var _ = serve(address, leader.routes());
                 var _ = serve(other, new ScriptedLeader().routes())) {
@@ -76,9 +73,10 @@ class DashboardShortfallsTest {
 
                 // The page gives a call up after 10 s.
                 assertThat(Waits.until(
-                                Duration.ofSeconds(12), Browser.POLL, () -> browser.isShown("#cluster:not(.stale)")))
+                                Duration.ofMinutes(1), Browser.POLL, () -> browser.isShown("#cluster:not(.stale)")))
                         .as("the page has found the new leader")
                         .isTrue();
+                assertThat(browser.driver.getCurrentUrl()).isEqualTo(other + "/");
             } finally {
                 pause.complete(null);
             }
@@ -86,7 +84,6 @@ class DashboardShortfallsTest {
     }
 
     @Test
-    @KnownBug(id = "page-9", failsWith = "the p99 of a worker without output")
     void aStalledWorkerHasNoLatencyOfZero() {
         leader.lagMs = 24_000;
         try (var _ = serve(address, replacing("\"p99Us\":12000", "\"p99Us\":0"))) {
@@ -98,6 +95,44 @@ class DashboardShortfallsTest {
                     .as("the p99 of a worker without output")
                     .doesNotContainPattern("p99\\s+0 ms");
         }
+    }
+
+    @Test
+    void countsSayThatTheyBeginAtTheResize() {
+        ResizeRun run = ResizeRun.of(1, new Sizes(4, 256, 4, 256), ResizeRun.State.DONE, 0);
+        try (var _ = serve(address, replacing("\"job\":", "\"resize\":" + Reply.json(run).body() + ",\"job\":"))) {
+            open();
+            assertThat(browser.text("#totals")).contains("Rejected since the resize");
+        }
+    }
+
+    @Test
+    void aDeadWorkerIsAmongTheProblems() {
+        try (var _ = serve(address, replacing("\"alive\":true", "\"alive\":false"))) {
+            open();
+            assertThat(browser.text("body")).contains("worker-0 is down");
+        }
+    }
+
+    @Test
+    void anotherClustersCoordinatorIsNoPeer() {
+        Config foreign = Config.empty()
+                .with(Map.of("api", other.toString(), "api-port", "" + other.getPort(), "listen", other.getHost()));
+        try (var _ = serve(address, leader.routes())) {
+            open();
+            try (var _ = ApiServer.start(foreign, new ApiHandler("foreign", foreign, Token.random(), () -> Standing.LEADS, List.of()))) {
+                assertThat(findsPeer()).isFalse();
+            }
+            try (var _ = serve(other, List.of())) {
+                assertThat(findsPeer()).isTrue();
+            }
+        }
+    }
+
+    private boolean findsPeer() {
+        return Boolean.TRUE.equals(browser.driver.executeAsyncScript(
+                "import('/api.js').then(api => api.firstPeer([new URL(arguments[0])])).then(link => arguments[1](link !== null))",
+                other.toString()));
     }
 
     /// The leader's routes, with a part of their JSON replaced.
