@@ -104,7 +104,9 @@ final class StatusCommand extends ClusterAction {
                     Values.sizeText(worker.stateBytes()),
                     reported(worker, Math.round(worker.eventsPerSecond())),
                     reported(worker, PlanText.percent(worker.busy())),
-                    reported(worker, worker.p99Us() == 0 ? "-" : String.format(Locale.ROOT, "%.1f ms", worker.p99Us() / 1e3)),
+                    reported(
+                            worker,
+                            worker.p99Us() == 0 ? "-" : String.format(Locale.ROOT, "%.1f ms", worker.p99Us() / 1e3)),
                     reported(worker, worker.lagUnknown() ? "unknown" : worker.lagMs() + " ms"));
         }
         return workers;

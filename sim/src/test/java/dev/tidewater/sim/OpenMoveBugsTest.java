@@ -75,7 +75,6 @@ class OpenMoveBugsTest {
     }
 
     @Test
-    @KnownBug(id = "page-8", failsWith = "the steps done by a plan that has not begun")
     void aScheduledRebalanceGetsNoCreditForAnothersSteps() {
         try (Scene scene = new Scene(Setup.standard(1, 1))) {
             scene.pass(10);

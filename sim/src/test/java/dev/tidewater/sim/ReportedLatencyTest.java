@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.core.coordinator.view.LatencySample;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.testing.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -55,6 +57,21 @@ class ReportedLatencyTest {
             scene.pass(5);
 
             assertThat(worstP99Us(scene)).isBetween(500_000L, 600_000 + PROMPT_US);
+        }
+    }
+
+    @Test
+    @KnownBug(id = "dashboard-13", failsWith = "the wait of a lone event")
+    void aLoneEventThatWaitsForPausedWorkersShows() {
+        try (Scene scene = afterASilence(4)) {
+            List<?> workers = scene.cluster.workers();
+            Runnable mend = scene.world.network().slow((_, to) -> workers.contains(to), () -> 600 * MS);
+            scene.send("key", "late");
+            scene.world.scheduler().runFor(100 * MS);
+            mend.run();
+            scene.pass(5);
+
+            assertThat(worstP99Us(scene)).as("the wait of a lone event").isGreaterThan(500_000L);
         }
     }
 

@@ -69,7 +69,9 @@ public final class ApiHandler implements HttpHandler {
             headers.set("X-Content-Type-Options", "nosniff");
             headers.set("Content-Security-Policy", Dashboard.policy(origins));
             String origin = exchange.getRequestHeaders().getFirst("Origin");
-            if (origin != null && origins.contains(origin) && Dashboard.PEER_PATH.equals(exchange.getRequestURI().getPath())) {
+            if (origin != null
+                    && origins.contains(origin)
+                    && Dashboard.PEER_PATH.equals(exchange.getRequestURI().getPath())) {
                 headers.set("Access-Control-Allow-Origin", origin);
             }
             headers.set("Cache-Control", "no-store");

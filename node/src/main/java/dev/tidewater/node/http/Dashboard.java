@@ -1,6 +1,5 @@
 package dev.tidewater.node.http;
 
-import java.util.Locale;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -12,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -58,8 +58,13 @@ public final class Dashboard {
     public static List<Route> routes() {
         return Stream.concat(
                         Stream.of(
-                                new Route("GET", PEER_PATH, Route.Access.OPEN, Set.of(), _ -> new Reply(HTTP_OK, "text/plain", "tidewater")),
-file("/", "index.html", "text/html"),
+                                new Route(
+                                        "GET",
+                                        PEER_PATH,
+                                        Route.Access.OPEN,
+                                        Set.of(),
+                                        _ -> new Reply(HTTP_OK, "text/plain", "tidewater")),
+                                file("/", "index.html", "text/html"),
                                 file("/style.css", "style.css", "text/css"),
                                 file("/icon.svg", "icon.svg", "image/svg+xml")),
                         SCRIPTS.stream().map(name -> file("/" + name + ".js", name + ".js", "text/javascript")))

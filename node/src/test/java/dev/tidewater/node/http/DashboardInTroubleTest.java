@@ -57,7 +57,9 @@ class DashboardInTroubleTest {
                                     "import('/api.js').then(api => api.get('status')).then(status => arguments[0](status.resize?.sizes.bins))"))
                     .isEqualTo(256L);
 
-            assertThat(browser.text("body")).as("the page during a resize").contains("The resize to 4 lanes and 256 bins is catching up.");
+            assertThat(browser.text("body"))
+                    .as("the page during a resize")
+                    .contains("The resize to 4 lanes and 256 bins is catching up.");
         }
     }
 
@@ -100,7 +102,8 @@ class DashboardInTroubleTest {
     @Test
     void countsSayThatTheyBeginAtTheResize() {
         ResizeRun run = ResizeRun.of(1, new Sizes(4, 256, 4, 256), ResizeRun.State.DONE, 0);
-        try (var _ = serve(address, replacing("\"job\":", "\"resize\":" + Reply.json(run).body() + ",\"job\":"))) {
+        try (var _ = serve(
+                address, replacing("\"job\":", "\"resize\":" + Reply.json(run).body() + ",\"job\":"))) {
             open();
             assertThat(browser.text("#totals")).contains("Rejected since the resize");
         }
@@ -120,7 +123,8 @@ class DashboardInTroubleTest {
                 .with(Map.of("api", other.toString(), "api-port", "" + other.getPort(), "listen", other.getHost()));
         try (var _ = serve(address, leader.routes())) {
             open();
-            try (var _ = ApiServer.start(foreign, new ApiHandler("foreign", foreign, Token.random(), () -> Standing.LEADS, List.of()))) {
+            try (var _ = ApiServer.start(
+                    foreign, new ApiHandler("foreign", foreign, Token.random(), () -> Standing.LEADS, List.of()))) {
                 assertThat(findsPeer()).isFalse();
             }
             try (var _ = serve(other, List.of())) {

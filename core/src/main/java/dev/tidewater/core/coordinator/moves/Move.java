@@ -264,7 +264,9 @@ public final class Move {
         StepProgress progress = progress();
         BinSet awaited = progress.awaited();
         BinSet remaining = progress.cause() == null ? remaining(awaited.union(progress.arrived())) : BinSet.EMPTY;
-        isEarly = remaining.isEmpty() && progress.cause() == null && isOrderedForLater();
+        isEarly = remaining.isEmpty()
+                && progress.cause() == null
+                && (isOrderedForLater() || (isScheduled() && !progress.arrived().isEmpty()));
         if (!remaining.isEmpty()) {
             prepare(remaining, budgetWait, rivals);
         } else if (isEarly) {
@@ -276,6 +278,11 @@ public final class Move {
         } else {
             rollBack(whyLeft(step, progress.lost()));
         }
+    }
+
+    private boolean isScheduled() {
+        StoredPlan stored = cluster.plan(planId);
+        return stored.state() != Plan.State.CANCELLED && clock.wallMs() < stored.startAtMs();
     }
 
     /// Whether an operator has said where the bins are to be at a time that has yet to come.
