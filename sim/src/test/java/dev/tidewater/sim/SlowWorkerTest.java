@@ -45,7 +45,6 @@ class SlowWorkerTest {
     }
 
     @Test
-    @KnownBug(id = "A-1", failsWith = "the answers during the pause")
     void aFirstStageWithTheDefaultPartitioningAnswersWhileOneWorkerIsPaused() {
         try (Scene scene = new Scene(Setup.standard(2, 1), 2)) {
             scene.pass(10);

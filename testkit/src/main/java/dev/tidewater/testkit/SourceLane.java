@@ -132,8 +132,9 @@ public final class SourceLane {
         } else if (isMisplaced && rejectsStrays()) {
             run.reject(timeMs, key, input.value(), MISPLACED);
         } else if (key != null && isMisplaced) {
-            // A key that does not decode is rejected where it is found, so that its reject does not wait for a copy.
-            run.checkKey(timeMs, Causes.ofEvent(lane, input.offset()), key, input.value());
+            if (checksStrayKey()) {
+                run.checkKey(timeMs, Causes.ofEvent(lane, input.offset()), key, input.value());
+            }
         } else if (signal instanceof Signal.Bridged bridged) {
             acceptBridged(input, bridged, timeMs);
         } else if (isEvent(input)) {
@@ -237,6 +238,11 @@ public final class SourceLane {
     /// Whether the source declares Java's partitioner at the last record's [#stampMs].
     public boolean rejectsStrays() {
         return clock.rejectsStraysAt(clock.stampMs());
+    }
+
+    /// Whether the last record, if it is misplaced and its key does not decode, is rejected here and not at its home.
+    public boolean checksStrayKey() {
+        return !waits() || run.rules(ANY_KEY, stampMs()) < Rules.SIXTH;
     }
 
     /// The own time of the last record, unless that is a copy.

@@ -636,7 +636,7 @@ public final class BinRunner {
         if (rejection != null) {
             committer.reject(bin, timeMs, record, step.rejectReason(), rejection);
         } else {
-            sendCopy(bin, record, timeMs, ownMs);
+            committer.forward(bin, forwardChannel, timeMs, record, noteOfCopy(record, timeMs, ownMs));
         }
         return true;
     }
@@ -647,19 +647,46 @@ public final class BinRunner {
     /// @param at where the bin stands
     public boolean forwardAgain(Bin bin, LogRecord record, long stampMs, Checkpoint at) {
         long ownMs = rulesAt(stampMs) >= Rules.FOURTH ? stampMs : 0;
-        if (isKeyless(record.key())
-                || isAtHome(record)
-                || (isResized && isAnotherLanes(record))
-                || strays.areRejectedAt(record.offset(), stampMs)
-                || (isForeignCopy(record) && rejectsForeignCopy(record, Math.max(Rules.FOURTH, rulesAt(stampMs))))) {
+        if (!isForAnotherLane(record, stampMs, stampMs)) {
             return true;
         }
         committer.offset = record.offset();
         if (whyNotForwarded(bin, record, stampMs, ownMs) == null && !step.isCold) {
             committer.offset = at.offset();
-            sendCopy(bin, record, at.timeMs(), ownMs);
+            committer.forward(bin, forwardChannel, at.timeMs(), record, noteOfCopy(record, at.timeMs(), ownMs));
         }
         return !step.isCold;
+    }
+
+    /// Hands on the copy that the housekeeping bin makes of a record, if any, without that bin. Returns false if only
+    /// the bin can tell.
+    ///
+    /// @param ownMs as for [#forward]
+    public boolean forwardWithoutBin(LogRecord record, long timeMs, long ownMs, Consumer<Output> receiver) {
+        if (!isForAnotherLane(record, timeMs, Math.max(timeMs, ownMs))) {
+            return true;
+        }
+        if (checksKeyFirst(ownMs)) {
+            return false;
+        }
+        if (sizeOf(record) <= Graph.MAX_RECORD_BYTES) {
+            committer.forward(receiver, forwardChannel, timeMs, record, noteOfCopy(record, timeMs, ownMs));
+        }
+        return true;
+    }
+
+    /// Whether a record is misplaced, and is to count at its home unless its key or size forbids that.
+    private boolean isForAnotherLane(LogRecord record, long timeMs, long stampMs) {
+        return !isKeyless(record.key())
+                && !isAtHome(record)
+                && !(isResized && isAnotherLanes(record))
+                && !strays.areRejectedAt(record.offset(), stampMs)
+                && !(isForeignCopy(record) && rejectsForeignCopy(record, Math.max(Rules.FOURTH, rulesAt(timeMs))));
+    }
+
+    /// From the sixth rules on, no job code has a say in what is forwarded, and a key's home rejects it if need be.
+    private boolean checksKeyFirst(long ownMs) {
+        return stage.kind() == Stage.Kind.SOURCE && (ownMs == 0 || rulesAt(ownMs) < Rules.SIXTH);
     }
 
     private @Nullable String whyNotForwarded(Bin bin, LogRecord record, long timeMs, long ownMs) {
@@ -668,7 +695,7 @@ public final class BinRunner {
         step.begin(bin, timeMs, key);
         step.cause = eventCause;
         String rejection =
-                stage.kind() == Stage.Kind.SOURCE ? programs.at(timeMs).checkKey() : null;
+                checksKeyFirst(ownMs) ? programs.at(timeMs).checkKey() : null;
         if (rejection == null && ownMs != 0 && sizeOf(record) > Graph.MAX_RECORD_BYTES) {
             rejection = step.refuse(RejectReason.TOO_LARGE, TOO_LARGE);
         } else if (rejection == null && ownMs == 0 && key.length() + value.length() > Topic.MAX_FORWARD_BYTES) {
@@ -677,7 +704,7 @@ public final class BinRunner {
         return rejection;
     }
 
-    private void sendCopy(Bin bin, LogRecord record, long timeMs, long ownMs) {
+    private ByteWriter noteOfCopy(LogRecord record, long timeMs, long ownMs) {
         new Origin(lane, rewinds.originOffset(lane.index(), record.offset()), ownMs)
                 .write(scratch, signer, homeOf(record), record.key(), record.value());
         if (programs.at(Math.max(timeMs, ownMs)).keepsEnvelopes) {
@@ -688,7 +715,7 @@ public final class BinRunner {
             Headers.CODEC.encode(both, scratch);
         }
         strays.onForwarded(Math.max(timeMs, ownMs));
-        committer.forward(bin, forwardChannel, timeMs, record, scratch);
+        return scratch;
     }
 
     /// Keeps a record of an exchange until the frontier passes it. One that it has passed already is a repeat.

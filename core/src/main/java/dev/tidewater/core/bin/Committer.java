@@ -2,6 +2,7 @@ package dev.tidewater.core.bin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.function.Consumer;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Outgoing;
@@ -183,12 +184,26 @@ final class Committer {
 
     /// Produces a record as it came, with a note for its header.
     void forward(Bin bin, int channel, long timeMs, LogRecord record, ByteWriter note) {
+        setCopy(record, note);
+        produce(bin, channel, timeMs, null);
+    }
+
+    /// The same with no bin, and so without a number.
+    void forward(Consumer<Output> receiver, int channel, long timeMs, LogRecord record, ByteWriter note) {
+        setCopy(record, note);
+        output.channel = channel;
+        output.timeMs = timeMs;
+        if (isOwnOutput()) {
+            receiver.accept(output);
+        }
+    }
+
+    private void setCopy(LogRecord record, ByteWriter note) {
         Slice key = record.key();
         Slice value = record.value();
         output.key.set(key.array(), key.offset(), key.length());
         output.value.set(value.array(), value.offset(), value.length());
         output.note.set(note);
-        produce(bin, channel, timeMs, null);
     }
 
     /// An event that waits for its time may yet succeed, so the rejects on its two sides are not in a row.
@@ -253,9 +268,13 @@ final class Committer {
 
     private void emit(Bin bin, int hash) {
         output.offset = offset;
-        if (!splice.isSilentAt(output.timeMs) || isNeverSilent(stage.channels().get(output.channel))) {
+        if (isOwnOutput()) {
             bin.produce(output, hash);
         }
+    }
+
+    private boolean isOwnOutput() {
+        return !splice.isSilentAt(output.timeMs) || isNeverSilent(stage.channels().get(output.channel));
     }
 
     private boolean isNeverSilent(Channel channel) {

@@ -3,6 +3,8 @@ package dev.tidewater.core.coordinator;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tidewater.core.message.ForwardedPlace;
+import dev.tidewater.core.coordinator.placement.SpareForwarders;
 import dev.tidewater.core.coordinator.cluster.ClusterLedger;
 import dev.tidewater.core.coordinator.cluster.ClusterRecord;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
@@ -105,6 +107,7 @@ public final class Leader {
     private final MoveBudget budget;
     private final Mover mover;
     private final Followers followers;
+    private final SpareForwarders spares;
     private final PlanViews planViews;
     private final PlanningQueue planningQueue;
     private final Plans plans;
@@ -176,6 +179,7 @@ public final class Leader {
         budget = new MoveBudget(context.settings().pace(), layout, clock);
         placer = new Placer(layout, roster, loads, startupGate);
         followers = new Followers(context.settings().standbys(), roster, loads, budget, context.store(), clock);
+        spares = new SpareForwarders(context, lanes.values(), loads, director::review);
         mover = new Mover(ledger, this::lane, roster, loads, budget, clock);
         planViews = new PlanViews(layout, mover, budget);
         Survey survey = new Survey(lanes.values(), ledger.state(), roster, loads, mover, clock);
@@ -250,6 +254,7 @@ public final class Leader {
                 delays.onHeadway(headway);
                 demotions.onHeadway(headway.writer());
             }
+            case WorkerMessage.Forwarded report -> spares.onReport(report);
             case WorkerMessage.Upgraded report -> upgrader.onReport(report);
             case WorkerMessage.ClockReading reading -> context.timekeeper().onReading(reading);
             case WorkerMessage.TableFlaws(var texts) -> context.board().tables.onFlaws(texts, clock.nowMs());
@@ -407,6 +412,7 @@ public final class Leader {
         if (startupGate.isComplete()) {
             detector.sweep();
             demotions.sweep(detector.isLogHealthy());
+            spares.review();
             autoPlanner.review();
             // Only one of two layouts would get them.
             if (succeeding.isOver() && !resizes.isUnderWay()) {
@@ -486,7 +492,10 @@ public final class Leader {
 
     /// A lane whose ledger has not been read may name anyone.
     private Directions directions(Member member) {
-        SortedSet<LaneId> read = new TreeSet<>(member.holdings().keySet());
+        Map<LaneId, ForwardedPlace> forwarded = spares.dutiesOf(member);
+        SortedSet<LaneId> withRoles = new TreeSet<>(member.holdings().keySet());
+        withRoles.addAll(forwarded.keySet());
+        SortedSet<LaneId> read = new TreeSet<>(withRoles);
         read.addAll(unopened);
         boolean evicted = member.isEvicted() || (member.isDoomed() && read.isEmpty());
         return new Directions(
@@ -498,13 +507,14 @@ public final class Leader {
                 context.board().beat().lengthMs(),
                 losses.notice(read),
                 member.writer().thread() == 0 ? context.store().notice() : null,
-                member.holdings().keySet().stream()
+                withRoles.stream()
                         .map(id -> followers.roles(
                                 lane(id),
                                 member,
                                 mover.following(id),
                                 mover.setAside(id, member),
                                 mover.awaitingCheckpoints(id).union(rewiring.awaitingCheckpoints(lane(id)))))
+                        .map(roles -> roles.forwardingFrom(forwarded.get(roles.lane())))
                         .toList(),
                 upgrader.combinable(),
                 upgrader.forBridges());

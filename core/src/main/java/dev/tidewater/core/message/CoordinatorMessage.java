@@ -1,5 +1,6 @@
 package dev.tidewater.core.message;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.BinSet;
@@ -43,7 +44,20 @@ public sealed interface CoordinatorMessage {
     ///
     /// @param awaited those that it follows for a move; for the others that it follows it is a standby
     /// @param covered those of its own that have a warm standby, and so need few checkpoints
-    record Roles(LaneId lane, BinSet awaited, BinSet covered) {}
+    /// @param forwardsFrom null unless it is the lane's spare forwarder, for which it needs no bins
+    record Roles(
+            LaneId lane,
+            BinSet awaited,
+            BinSet covered,
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ForwardedPlace forwardsFrom) {
+        public Roles(LaneId lane, BinSet awaited, BinSet covered) {
+            this(lane, awaited, covered, null);
+        }
+
+        public Roles forwardingFrom(@Nullable ForwardedPlace place) {
+            return new Roles(lane, awaited, covered, place);
+        }
+    }
 
     /// What a writer has to know of logs that have gone back.
     ///

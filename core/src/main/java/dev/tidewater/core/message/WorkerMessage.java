@@ -228,6 +228,11 @@ public sealed interface WorkerMessage {
 
     record Order(LaneId lane, SourceOrder order) {}
 
+    /// From the sixth format on, whoever forwards for a lane that waits sends it to the leader five times a second.
+    ///
+    /// @param bySpare false if it comes from the housekeeping bin's owner
+    record Forwarded(LaneId lane, ForwardedPlace reached, boolean bySpare) implements WorkerMessage {}
+
     /// A fact: all that these bins send to stage `exchange` with a time before `timeMs` is acknowledged. For their
     /// own stage, that is the copies of misplaced records.
     ///

@@ -343,10 +343,9 @@ public final class Worker implements AutoCloseable {
                 lanes.add(lane);
             }
         }
-        for (CoordinatorMessage.Roles roles :
-                requireNonNullElse(directions.roles(), List.<CoordinatorMessage.Roles>of())) {
-            requireNonNull(known.get(roles.lane())).heed(roles);
-        }
+        List<CoordinatorMessage.Roles> roles = requireNonNullElse(directions.roles(), List.of());
+        roles.forEach(each -> requireNonNull(known.get(each.lane())).heed(each));
+        lanes.forEach(lane -> lane.heedSpares(roles));
         context.state().setCopyRate(directions.copyBytesPerSecond());
         frontiers.setInterval(directions.frontierIntervalMs());
         context.log().keep(new Beat(directions.beatMs()));

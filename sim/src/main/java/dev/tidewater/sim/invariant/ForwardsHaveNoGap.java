@@ -96,14 +96,13 @@ public final class ForwardsHaveNoGap implements Invariant {
         } else if (key != null && key.length > 0) {
             LaneId home = new LaneId(source.index(), source.laneOf(KeyHash.of(key, 0, key.length)));
             if (!home.equals(lane)
-                    && isReadable(lane, key)
+                    && (!outputs.source(lane).checksStrayKey() || isReadable(lane, key))
                     && !outputs.source(lane).rejectsStrays()) {
                 waiting(new Route(lane, home)).add(stored);
             }
         }
     }
 
-    /// A source rejects a key that it cannot decode wherever it finds it.
     private boolean isReadable(LaneId lane, byte[] key) {
         try {
             var _ = Codecs.decode(outputs.source(lane).keyCodec(), key);

@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.frontier;
 
+import java.util.stream.Collectors;
 import dev.tidewater.core.coordinator.runtime.AwakeClock;
 import dev.tidewater.core.coordinator.runtime.Every;
 import dev.tidewater.core.coordinator.view.StatusView.ExchangeView;
@@ -233,6 +234,9 @@ public final class Aggregator {
         hasAppended |= worked;
         if (notices.isDue(nowMs)) {
             board.post(notice());
+            board.postLateForwarders(awaitedSources()
+                    .flatMap(source -> source.lateLanes(nowMs, presentMs()).stream())
+                    .collect(Collectors.toUnmodifiableSet()));
         }
         return worked;
     }

@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.frontier;
 
+import java.util.Set;
 import dev.tidewater.core.coordinator.view.StatusView.ExchangeView;
 import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.log.Beat;
@@ -31,6 +32,16 @@ public final class ExchangeBoard {
     private volatile Map<LaneId, Long> limitsMs = Map.of();
 
     private volatile boolean mayHurryTimers;
+    private volatile Set<LaneId> lateForwarders = Set.of();
+
+    /// The sources' lanes whose forwards keep bins waiting.
+    public Set<LaneId> lateForwarders() {
+        return lateForwarders;
+    }
+
+    void postLateForwarders(Set<LaneId> lanes) {
+        lateForwarders = lanes;
+    }
 
     /// Says whether a [dev.tidewater.core.wire.Control.TimersDue] may be appended. Every node must be able to read it,
     /// and no final savepoint may be under way, since that stops the job before the timers of its time.

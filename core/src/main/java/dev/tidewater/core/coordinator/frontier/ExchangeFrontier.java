@@ -1,5 +1,7 @@
 package dev.tidewater.core.coordinator.frontier;
 
+import java.util.Objects;
+import java.util.Map;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.graph.OwnTimers;
 import dev.tidewater.core.bridge.Ferry;
@@ -314,6 +316,24 @@ final class ExchangeFrontier {
     /// clocks may be a little ahead of this one.
     private @Nullable Long dueWant(long wallMs) {
         return wants.floorKey(Math.clamp(highestMs, wallMs - 1, wallMs + MAX_SKEW_MS));
+    }
+
+    /// The latest time that is wanted and has come, or [Long#MIN_VALUE].
+    long dueMs(long wallMs) {
+        return Objects.requireNonNullElse(dueWant(wallMs), Long.MIN_VALUE);
+    }
+
+    /// The lanes that keep the frontier from passing a time.
+    List<LaneId> lanesNotPast(long timeMs) {
+        return feeds.entrySet().stream()
+                .filter(feed -> feed.getValue().coverage.frontierMs() <= timeMs)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /// The furthest that any lane has come.
+    long highestMs() {
+        return highestMs;
     }
 
     private boolean tick(long reportIntervalMs, long nowMs, long wallMs) {

@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.frontier;
 
+import java.util.List;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.message.WorkerMessage;
@@ -19,6 +20,9 @@ final class SourceFrontier {
     /// A lane may have lost the record, or have yet to read it.
     private static final long REPEAT_MS = 1_000;
 
+    /// A lane is late if it has not reached a time so long after that was due.
+    private static final long LATE_MS = 100;
+
     final ExchangeFrontier frontier;
     final PartitioningAdvice advice;
 
@@ -31,6 +35,11 @@ final class SourceFrontier {
 
     private final Map<LaneId, Long> toldMs = new HashMap<>();
     private long awaitedMs = Member.NEVER;
+
+    private List<LaneId> late = List.of();
+    private long judgedMs = Member.NEVER;
+    /// What all lanes should have passed when they are next judged.
+    private long dueMs = Long.MIN_VALUE;
 
     SourceFrontier(Layout layout, Stage stage, ExchangeBoard board, Log log, Signer signer) {
         this.stage = stage;
@@ -49,6 +58,19 @@ final class SourceFrontier {
     /// Whether its frontier has anything to do.
     boolean isAwaited(long nowMs) {
         return nowMs - awaitedMs <= ExchangeFrontier.WANT_MS;
+    }
+
+    /// The lanes whose forwards keep bins waiting. Bins want only their next event's time, so a lane that moves
+    /// steadily but far behind shows only beside the others.
+    List<LaneId> lateLanes(long nowMs, long wallMs) {
+        if (nowMs - judgedMs >= LATE_MS) {
+            judgedMs = nowMs;
+            long wantedMs = frontier.dueMs(wallMs);
+            boolean isWanted = wantedMs >= frontier.frontierMs();
+            late = isWanted ? frontier.lanesNotPast(dueMs) : List.of();
+            dueMs = isWanted ? Math.max(wantedMs, frontier.highestMs() - LATE_MS) : Long.MIN_VALUE;
+        }
+        return late;
     }
 
     void onReport(WorkerMessage.Order report, long nowMs) {

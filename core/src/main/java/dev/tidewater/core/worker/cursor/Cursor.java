@@ -3,6 +3,8 @@ package dev.tidewater.core.worker.cursor;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.function.Consumer;
+import dev.tidewater.core.bin.Output;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bridge.LaneReaders;
@@ -88,6 +90,12 @@ public final class Cursor implements BinCursor, AutoCloseable {
     private final long waitingThroughMs;
 
     private @Nullable Reforwarding reforwarding;
+    /// Null unless it is a [SpareForwarder]'s.
+    private @Nullable Consumer<Output> copies;
+    /// See [#recentPlace].
+    private Checkpoint place;
+
+    private boolean isPlaceWanted;
     private @Nullable LogReader reader;
     private long position;
     private SourceOrder order;
@@ -140,6 +148,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
         this.startLandmark = start.landmark();
         this.reforwarding =
                 start.forwardsFrom() == null ? null : new Reforwarding(context, lane, runner, upgrades, start);
+        this.place = start;
         this.loadedMs = context.clock().nowMs();
     }
 
@@ -192,10 +201,30 @@ public final class Cursor implements BinCursor, AutoCloseable {
             }
             duty.close();
             reforwarding = null;
+            place = here();
         } catch (LogGapException e) {
             gap = e.getMessage();
         }
         return true;
+    }
+
+    /// Has a cursor without bins hand on the copies of the misplaced records that it passes.
+    void forwardTo(Consumer<Output> receiver) {
+        copies = receiver;
+    }
+
+    /// Where it stands or has lately stood between two records, so that another cursor can start there.
+    public Checkpoint recentPlace() {
+        notePlace();
+        isPlaceWanted = isMidRecord;
+        return place;
+    }
+
+    private void notePlace() {
+        isPlaceWanted = false;
+        if (canBeStored()) {
+            place = here();
+        }
     }
 
     /// Whether its one bin has yet to forward records from before the position again.
@@ -302,6 +331,9 @@ public final class Cursor implements BinCursor, AutoCloseable {
             isMidRecord = false;
             position++;
             records.advance();
+            if (isPlaceWanted) {
+                notePlace();
+            }
             if (position == dispatcher.appliedThrough() + 1) {
                 return; // It is settled here, which a checkpoint may be waiting for.
             }
@@ -367,10 +399,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
             listener.onHandoff(this, handoff);
         } else if (control instanceof Control.Upgrade(JobVersion version)) {
             addVersion(version.notBefore(untouchedMs()), next);
-        } else if (control == null
-                && !(next.waits()
-                        ? dispatcher.deliverToWait(record, next.stampMs())
-                        : dispatcher.deliver(records, record, mayDefer))) {
+        } else if (control == null && !deliver(records, record, next)) {
             return false;
         }
         if (control != null && stamps != null) {
@@ -378,6 +407,15 @@ public final class Cursor implements BinCursor, AutoCloseable {
         }
         order = next;
         return true;
+    }
+
+    private boolean deliver(LogReader records, LogRecord record, SourceOrder at) {
+        if (copies != null) {
+            return runner.forwardWithoutBin(record, timeMs(), at.stampMs(), copies);
+        }
+        return at.waits()
+                ? dispatcher.deliverToWait(record, at.stampMs())
+                : dispatcher.deliver(records, record, mayDefer);
     }
 
     /// A lane that waits has forwarded or rejected misplaced records up to its largest timestamp, by the versions that
@@ -417,9 +455,8 @@ public final class Cursor implements BinCursor, AutoCloseable {
         takeFrom(other, List.copyOf(other.members()));
     }
 
-    /// Moves some of its bins to a new cursor at the same place.
-    Cursor splitOff(Predicate<Holding> which) {
-        Checkpoint here = new Checkpoint(
+    private Checkpoint here() {
+        return new Checkpoint(
                 CheckpointId.ORIGIN,
                 position,
                 timeMs(),
@@ -432,7 +469,11 @@ public final class Cursor implements BinCursor, AutoCloseable {
                 term,
                 distrustsStamps(),
                 null);
-        Cursor part = new Cursor(context, lane, runner, listener, here);
+    }
+
+    /// Moves some of its bins to a new cursor at the same place.
+    Cursor splitOff(Predicate<Holding> which) {
+        Cursor part = new Cursor(context, lane, runner, listener, here());
         part.isWarm = isWarm;
 
         part.takeFrom(this, members().stream().filter(which).toList());
@@ -450,6 +491,9 @@ public final class Cursor implements BinCursor, AutoCloseable {
         cutter.absorb(other.cutter);
         if (stamps != null) {
             stamps.absorb(requireNonNull(other.stamps));
+        }
+        if (holdings.stream().anyMatch(holding -> holding.number == Stage.HOUSEKEEPING_BIN)) {
+            place = other.place;
         }
         holdings.forEach(this::add);
         holdings.forEach(other::remove);

@@ -1,5 +1,7 @@
 package dev.tidewater.core.worker.lane;
 
+import java.util.ArrayList;
+import dev.tidewater.core.worker.cursor.SpareForwarder;
 import dev.tidewater.api.guard.Hang;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bridge.SizeLimit;
@@ -84,6 +86,7 @@ public final class LaneWorker implements AutoCloseable {
     private final LaneHoldings holdings;
     private final Tenures tenures;
     private final Rejecter rejecter;
+    private final SpareForwarder spare;
     private final @Nullable Bridge bridge;
 
     private final boolean isTicked;
@@ -114,6 +117,7 @@ public final class LaneWorker implements AutoCloseable {
         this.holdings = new LaneHoldings(context, id, outlet, loader);
         this.tenures = new Tenures(context, id, ledger, outlet, controls, loader, holdings);
         this.rejecter = new Rejecter(context, id, ledger, runner, holdings, cursors, loader, controls);
+        this.spare = new SpareForwarder(context, id, ledger, runner, outlet);
         this.marker = new Marker(context, id, ledger, cursors, outlet, controls, holdings.changes);
         this.checkpointer = new Checkpointer(context, id, ledger, cursors, outlet, marker, holdings.changes);
         this.saver = new Saver(context, id, ledger, runner, cursors, outlet, checkpointer, loader);
@@ -168,6 +172,9 @@ public final class LaneWorker implements AutoCloseable {
         worked |= outlet.compare(COMPARED_PER_CYCLE);
         cursors.submit();
         combiner.submit();
+        if (isInformed) {
+            spare.submit();
+        }
         return worked;
     }
 
@@ -225,6 +232,25 @@ public final class LaneWorker implements AutoCloseable {
     /// handed off may run past its tenure's end before it is stopped, and what it produces there is not sent.
     public long sentBeforeMs(Cursor cursor, int channel) {
         return Math.min(cursor.frontierMs(channel), tenures.awaitedMs());
+    }
+
+    /// The cursors that have appended the copies of all misplaced records before them. Forwards leave as they are read,
+    /// with the lane's time then. A declared source's lane has none, but counts for the sake of lanes that begin the
+    /// declaration later.
+    public List<Cursor> forwarders() {
+        List<Cursor> found = new ArrayList<>(2);
+        for (Cursor cursor : cursors.all()) {
+            Holding holding = cursor.member(Stage.HOUSEKEEPING_BIN);
+            if (holding != null && !cursor.owesCopies() && holding.sendsThrough(cursor.timeMs())) {
+                found.add(cursor);
+            }
+        }
+        if (spare.cursor() instanceof Cursor spares) {
+            found.add(spares);
+        }
+        found.removeIf(
+                cursor -> !cursor.order().waits() && !runner.strays().areRejectedAt(cursor.position(), cursor.timeMs()));
+        return found;
     }
 
     /// The first time that this writer's own bins wait for in an idle lane, or [Long#MAX_VALUE].
@@ -403,6 +429,15 @@ public final class LaneWorker implements AutoCloseable {
         checkpointer.setCovered(roles.covered());
     }
 
+    /// Takes its roles for all lanes, of which this may be none.
+    public void heedSpares(List<CoordinatorMessage.Roles> roles) {
+        spare.heed(roles.stream()
+                .filter(each -> each.lane().equals(id))
+                .findAny()
+                .map(CoordinatorMessage.Roles::forwardsFrom)
+                .orElse(null));
+    }
+
     public void onDamaged(List<CheckpointId> checkpoints) {
         checkpointer.onDamaged(checkpoints);
     }
@@ -493,6 +528,7 @@ public final class LaneWorker implements AutoCloseable {
         rejecter.close();
         exports.close();
         cursors.close();
+        spare.close();
         ledgerReader.pause();
     }
 }

@@ -10,7 +10,6 @@ import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.worker.cursor.Cursor;
-import dev.tidewater.core.worker.holding.Holding;
 import dev.tidewater.core.worker.lane.LaneWorker;
 import dev.tidewater.core.worker.output.AckBarrier;
 import java.util.ArrayDeque;
@@ -43,30 +42,22 @@ public final class FrontierReporter {
             this.exchange = exchange;
         }
 
-        /// Forwards leave as they are read, with the lane's time then. A declared source's lane has none, but says so
-        /// for the sake of lanes that begin the declaration later.
-        private boolean isForwarding(Cursor cursor) {
-            boolean mayBeAwaited =
-                    cursor.order().waits() || lane.runner.strays().areRejectedAt(cursor.position(), cursor.timeMs());
-            Holding holding = mayBeAwaited ? cursor.member(Stage.HOUSEKEEPING_BIN) : null;
-            return holding != null && !cursor.owesCopies() && holding.sendsThrough(cursor.timeMs());
-        }
-
         /// A lane that does not wait is rarely awaited, so its figure changes no more often than reports are repeated.
         private static long forwardedBeforeMs(Cursor cursor) {
             return cursor.order().waits() ? cursor.order().stampMs() : cursor.timeMs() / REPEAT_MS * REPEAT_MS;
         }
 
-        void probe() {
+        private List<WorkerMessage.Frontier> frontiers() {
             int rollback = lane.outlet.rollbackNumber();
             List<WorkerMessage.Frontier> now = new ArrayList<>(1);
+            if (exchange == lane.id.stage()) {
+                for (Cursor cursor : lane.forwarders()) {
+                    now.add(new WorkerMessage.Frontier(exchange, lane.id, FORWARDER, forwardedBeforeMs(cursor), rollback));
+                }
+                return now;
+            }
             for (Cursor cursor : lane.cursors.all()) {
-                if (exchange == lane.id.stage()) {
-                    if (isForwarding(cursor)) {
-                        now.add(new WorkerMessage.Frontier(
-                                exchange, lane.id, FORWARDER, forwardedBeforeMs(cursor), rollback));
-                    }
-                } else if (!cursor.sending().isEmpty()) {
+                if (!cursor.sending().isEmpty()) {
                     WorkerMessage.Frontier frontier = new WorkerMessage.Frontier(
                             exchange, lane.id, cursor.sending(), lane.sentBeforeMs(cursor, channel), rollback);
                     now.add(frontier);
@@ -75,6 +66,11 @@ public final class FrontierReporter {
                     }
                 }
             }
+            return now;
+        }
+
+        void probe() {
+            List<WorkerMessage.Frontier> now = frontiers();
             if (!now.equals(probed) && probes.size() < MAX_PROBES) {
                 probed = now;
                 long toMs =
@@ -92,6 +88,7 @@ public final class FrontierReporter {
     private final long writer;
     private final LongSupplier wallMs;
     private final List<Feed> feeds = new ArrayList<>();
+    private final List<PlaceReporter> places = new ArrayList<>();
     private final List<LaneWorker> receivers = new ArrayList<>();
     private final List<LaneWorker> sources = new ArrayList<>();
     private List<WorkerMessage.Want> reportedWants = List.of();
@@ -119,7 +116,9 @@ public final class FrontierReporter {
             receivers.add(lane);
         } else if (lane.mayHaveStrays()) {
             sources.add(lane);
-            feeds.add(new Feed(lane, channels.indexOf(new Channel.Forward(lane.id.stage())), lane.id.stage()));
+            int forwards = channels.indexOf(new Channel.Forward(lane.id.stage()));
+            feeds.add(new Feed(lane, forwards, lane.id.stage()));
+            places.add(new PlaceReporter(lane, forwards, link));
         }
     }
 
@@ -141,6 +140,9 @@ public final class FrontierReporter {
         isBehind = nowMs < dueMs;
         if (isBehind) {
             return;
+        }
+        for (PlaceReporter place : places) {
+            place.report(nowMs);
         }
         boolean inFull = nowMs - repeatedMs >= REPEAT_MS;
         List<WorkerMessage.Frontier> frontiers = new ArrayList<>();
