@@ -80,7 +80,7 @@ class ParkedForwarderTest {
             paused.pause();
             scene.send(misplaced, "e6");
             scene.send(misplaced, "e7");
-            scene.world.scheduler().runFor(450 * Scheduler.MS);
+            scene.world.scheduler().runFor(800 * Scheduler.MS);
             assertThat(secondLanesOutput(scene)).isEqualTo(numberedAnswers(7));
             assertThat(valuesIn(scene, "in")).as("copies from before the pause").containsOnlyOnce("e5");
 

@@ -228,10 +228,11 @@ public sealed interface WorkerMessage {
 
     record Order(LaneId lane, SourceOrder order) {}
 
-    /// From the sixth format on, whoever forwards for a lane that waits sends it to the leader five times a second.
+    /// From the sixth format on, whoever forwards for a lane sends it to the leader five times a second.
     ///
+    /// @param behindMs about how much of the lane it has yet to read
     /// @param bySpare false if it comes from the housekeeping bin's owner
-    record Forwarded(LaneId lane, ForwardedPlace reached, boolean bySpare) implements WorkerMessage {}
+    record Forwarded(LaneId lane, ForwardedPlace reached, long behindMs, boolean bySpare) implements WorkerMessage {}
 
     /// A fact: all that these bins send to stage `exchange` with a time before `timeMs` is acknowledged. For their
     /// own stage, that is the copies of misplaced records.

@@ -1,5 +1,7 @@
 package dev.tidewater.core.coordinator.placement;
 
+import static java.util.Objects.requireNonNullElse;
+import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.load.Loads;
@@ -30,13 +32,16 @@ public final class SpareForwarders {
     private static final long FIRST_TRY_MS = 1_000;
 
     private static final long LONGEST_TRY_MS = 30_000;
-    /// A bin keeps up if it reaches its spare's places within about this time.
+    /// A forwarder keeps up if it is no further behind its lane, or its spare.
     private static final long LEVEL_MS = 300;
+    /// A forwarder that has not said for so long that it keeps up may have misplaced records before it.
+    private static final long SILENCE_MS = 500;
     /// A spare stays until the bin has kept up for so long.
     private static final long STAY_MS = 5_000;
 
     private final class Post {
         final Lane lane;
+        final SourceOrder firstOrder;
         /// How often each worker has been named since the lane last needed no spare.
         final Map<String, Integer> tries = new HashMap<>();
 
@@ -49,6 +54,10 @@ public final class SpareForwarders {
         long binsOffset = Long.MIN_VALUE;
         long sparesOffset = Long.MIN_VALUE;
         long comparedMs = Member.NEVER;
+        /// When the bin last said that it keeps up, and when anybody did.
+        long binLevelMs = context.clock().nowMs();
+
+        long levelMs = binLevelMs;
         long neededMs = Member.NEVER;
         /// When the spare was named, or the lane was last on time.
         long trustedMs = Member.NEVER;
@@ -57,6 +66,7 @@ public final class SpareForwarders {
 
         Post(Lane lane) {
             this.lane = lane;
+            this.firstOrder = SourceOrder.first(context.layout(), context.layout().stage(lane.id().stage()));
         }
 
         int rollback() {
@@ -71,6 +81,10 @@ public final class SpareForwarders {
             long offset = reached.place().offset();
             if (!hasReportFrom(offset)) {
                 reported = reached;
+            }
+            if (report.behindMs() <= LEVEL_MS) {
+                levelMs = nowMs;
+                binLevelMs = report.bySpare() ? binLevelMs : nowMs;
             }
             if (!report.bySpare()) {
                 binsOffset = offset;
@@ -97,10 +111,18 @@ public final class SpareForwarders {
             return current.forwardsFrom() == null ? new ForwardedPlace(current, rollback()) : null;
         }
 
-        void review(boolean isLate, long nowMs) {
-            if (isLate) {
+        boolean waits() {
+            return start() instanceof ForwardedPlace start
+                    && requireNonNullElse(start.place().order(), firstOrder).waits();
+        }
+
+        void review(boolean isAwaited, long nowMs) {
+            boolean isBinAway = nowMs - binLevelMs > SILENCE_MS && waits();
+            boolean isLate = isAwaited || (isBinAway && nowMs - levelMs > SILENCE_MS);
+            if (isLate || isBinAway) {
                 neededMs = nowMs;
-            } else {
+            }
+            if (!isLate) {
                 trustedMs = nowMs;
                 tryMs = FIRST_TRY_MS;
             }

@@ -9,7 +9,8 @@ import dev.tidewater.core.worker.output.AckBarrier;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/// Tells the leader where in a source's lane a spare forwarder could start. A checkpoint may be minutes older.
+/// Tells the leader where in a source's lane a spare forwarder could start, since a checkpoint may be minutes older.
+/// The reports also show that somebody forwards: no bin waits for a misplaced record until it has the copy.
 final class PlaceReporter {
     private static final long INTERVAL_MS = 200;
 
@@ -32,11 +33,11 @@ final class PlaceReporter {
         if (sent == null && nowMs - takenMs >= INTERVAL_MS && lane.format() >= Formats.SIXTH) {
             takenMs = nowMs;
             pending = lane.forwarders().stream()
-                    .filter(cursor -> cursor.order().waits())
                     .map(cursor -> new Forwarded(
                             lane.id,
                             new ForwardedPlace(cursor.recentPlace(), lane.outlet.rollbackNumber()),
-                            cursor.members().isEmpty()))
+                            cursor.behindMs(),
+ cursor.members().isEmpty()))
                     .toList();
             sent = pending.isEmpty() ? null : lane.outlet.barrier(channel, Long.MAX_VALUE);
         }
