@@ -1,7 +1,9 @@
-# engine-4: a parked first bin stops the whole source
+# engine-4: a parked first bin stopped the whole source
 
 - **Found by** the outside test of the core.
-- **How it shows.** Under `Partitioning.ANY`, no other key is answered until the input is skipped.
-- **Cause.** A lane's first bin forwards its misplaced records, and every lane waits for its report.
-- **Open.** No fix has been tried. Copies need no state, so a spare forwarder on another cursor could send them and report.
-- **Test.** `ParkedForwarderTest.alsoWhileALanesFirstBinIs`, which is expected to fail
+- **How it showed.** Under `Partitioning.ANY`, no other key was answered until the input was skipped.
+- **Cause.** Only a lane's first bin forwarded its misplaced records, and every lane waited for its report.
+- **Fix.** The leader names a [spare forwarder](../spare-forwarders.md), which needs no bin.
+- **A failed attempt.** At first a spare was named only while some bin waited for the frontier. No bin waits for a misplaced record before it has the copy, so those stayed unanswered in an otherwise idle source.
+- **Cost.** Copies are sent twice while a spare runs. Under rules 6, a misplaced record with an unreadable key is rejected at its home. Misplaced input from under earlier rules still waits for the bin.
+- **Test.** `ParkedForwarderTest`.

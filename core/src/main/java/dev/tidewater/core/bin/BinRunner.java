@@ -694,8 +694,7 @@ public final class BinRunner {
         Slice value = record.value();
         step.begin(bin, timeMs, key);
         step.cause = eventCause;
-        String rejection =
-                checksKeyFirst(ownMs) ? programs.at(timeMs).checkKey() : null;
+        String rejection = checksKeyFirst(ownMs) ? programs.at(timeMs).checkKey() : null;
         if (rejection == null && ownMs != 0 && sizeOf(record) > Graph.MAX_RECORD_BYTES) {
             rejection = step.refuse(RejectReason.TOO_LARGE, TOO_LARGE);
         } else if (rejection == null && ownMs == 0 && key.length() + value.length() > Topic.MAX_FORWARD_BYTES) {

@@ -2,7 +2,6 @@ package dev.tidewater.core.bin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.function.Consumer;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Outgoing;
@@ -19,6 +18,7 @@ import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.resize.Splice;
 import dev.tidewater.core.wire.ByteReader;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// Ends the input that a [Step] has run. Its cells, timers and outputs reach the bin together, or it is rejected.
@@ -274,7 +274,8 @@ final class Committer {
     }
 
     private boolean isOwnOutput() {
-        return !splice.isSilentAt(output.timeMs) || isNeverSilent(stage.channels().get(output.channel));
+        return !splice.isSilentAt(output.timeMs)
+                || isNeverSilent(stage.channels().get(output.channel));
     }
 
     private boolean isNeverSilent(Channel channel) {

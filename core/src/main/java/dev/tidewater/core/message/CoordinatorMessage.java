@@ -49,7 +49,9 @@ public sealed interface CoordinatorMessage {
             LaneId lane,
             BinSet awaited,
             BinSet covered,
-            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ForwardedPlace forwardsFrom) {
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            ForwardedPlace forwardsFrom) {
         public Roles(LaneId lane, BinSet awaited, BinSet covered) {
             this(lane, awaited, covered, null);
         }

@@ -1,6 +1,5 @@
 package dev.tidewater.core.coordinator.frontier;
 
-import java.util.stream.Collectors;
 import dev.tidewater.core.coordinator.runtime.AwakeClock;
 import dev.tidewater.core.coordinator.runtime.Every;
 import dev.tidewater.core.coordinator.view.StatusView.ExchangeView;
@@ -25,6 +24,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package dev.tidewater.core.coordinator.frontier;
 
-import java.util.Set;
 import dev.tidewater.core.coordinator.view.StatusView.ExchangeView;
 import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.log.Beat;
@@ -10,6 +9,7 @@ import dev.tidewater.core.resize.ResizeBoard;
 import dev.tidewater.core.table.TableBoard;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /// All that passes between a [Coordinator] and its [Aggregator], which may run on different threads.
 public final class ExchangeBoard {

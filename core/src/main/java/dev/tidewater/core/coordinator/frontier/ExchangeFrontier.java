@@ -1,7 +1,5 @@
 package dev.tidewater.core.coordinator.frontier;
 
-import java.util.Objects;
-import java.util.Map;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.graph.OwnTimers;
 import dev.tidewater.core.bridge.Ferry;
@@ -18,7 +16,9 @@ import dev.tidewater.core.wire.Signer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;

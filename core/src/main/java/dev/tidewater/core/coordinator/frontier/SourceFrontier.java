@@ -1,6 +1,5 @@
 package dev.tidewater.core.coordinator.frontier;
 
-import java.util.List;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.message.WorkerMessage;
@@ -10,6 +9,7 @@ import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Signer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;

@@ -1,7 +1,7 @@
 package dev.tidewater.core.coordinator.placement;
 
 import static java.util.Objects.requireNonNullElse;
-import dev.tidewater.core.model.SourceOrder;
+
 import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.load.Loads;
@@ -13,6 +13,7 @@ import dev.tidewater.core.message.WorkerMessage.Forwarded;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.model.Stage;
 import java.util.Collection;
 import java.util.Comparator;
@@ -66,7 +67,8 @@ public final class SpareForwarders {
 
         Post(Lane lane) {
             this.lane = lane;
-            this.firstOrder = SourceOrder.first(context.layout(), context.layout().stage(lane.id().stage()));
+            this.firstOrder = SourceOrder.first(
+                    context.layout(), context.layout().stage(lane.id().stage()));
         }
 
         int rollback() {
@@ -177,7 +179,8 @@ public final class SpareForwarders {
     private final SortedMap<LaneId, Post> posts = new TreeMap<>();
 
     /// @param onChanged hears of each writer that gains or loses a lane
-    public SpareForwarders(CoordinatorContext context, Collection<Lane> lanes, Loads loads, Consumer<Member> onChanged) {
+    public SpareForwarders(
+            CoordinatorContext context, Collection<Lane> lanes, Loads loads, Consumer<Member> onChanged) {
         this.context = context;
         this.loads = loads;
         this.onChanged = onChanged;
@@ -196,7 +199,8 @@ public final class SpareForwarders {
 
     public void review() {
         Set<LaneId> late = context.board().lateForwarders();
-        posts.forEach((id, post) -> post.review(late.contains(id), context.clock().nowMs()));
+        posts.forEach(
+                (id, post) -> post.review(late.contains(id), context.clock().nowMs()));
     }
 
     /// The lanes for which a writer is the spare, each with the place where it can start.

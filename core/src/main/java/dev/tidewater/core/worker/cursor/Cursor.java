@@ -3,10 +3,9 @@ package dev.tidewater.core.worker.cursor;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.function.Consumer;
-import dev.tidewater.core.bin.Output;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.bin.Output;
 import dev.tidewater.core.bridge.LaneReaders;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.log.Landmark;
@@ -32,6 +31,7 @@ import dev.tidewater.core.worker.schedule.Quantum;
 import dev.tidewater.core.worker.schedule.Scheduler;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -48,7 +48,10 @@ public final class SpareForwarder implements AutoCloseable {
             close();
             rollback = ledger.rewinds().rollbackNumber();
         }
-        if (cursor == null && start != null && start.rollback() == rollback && !runner.splice().isSilent()) {
+        if (cursor == null
+                && start != null
+                && start.rollback() == rollback
+                && !runner.splice().isSilent()) {
             runner.setRewinds(ledger.rewinds());
             outlet.heed(ledger);
             cursor = new Cursor(context, lane, runner, (_, _) -> {}, start.place());

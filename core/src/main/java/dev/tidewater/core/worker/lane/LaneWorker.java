@@ -1,7 +1,5 @@
 package dev.tidewater.core.worker.lane;
 
-import java.util.ArrayList;
-import dev.tidewater.core.worker.cursor.SpareForwarder;
 import dev.tidewater.api.guard.Hang;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bridge.SizeLimit;
@@ -37,6 +35,7 @@ import dev.tidewater.core.worker.context.ControlAppender;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.cursor.Cursor;
 import dev.tidewater.core.worker.cursor.Cursors;
+import dev.tidewater.core.worker.cursor.SpareForwarder;
 import dev.tidewater.core.worker.holding.BinChanges;
 import dev.tidewater.core.worker.holding.Holding;
 import dev.tidewater.core.worker.output.AckBarrier;
@@ -46,6 +45,7 @@ import dev.tidewater.core.worker.reject.Rejecter;
 import dev.tidewater.core.worker.tenure.Ceasing;
 import dev.tidewater.core.worker.tenure.LaneHoldings;
 import dev.tidewater.core.worker.tenure.Tenures;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -235,7 +235,8 @@ public final class LaneWorker implements AutoCloseable {
     }
 
     /// The cursors that have appended the copies of all misplaced records before them. Forwards leave as they are read,
-    /// with the lane's time then. A declared source's lane has none, but counts for the sake of lanes that begin the
+    /// with the lane's time then. A declared source's lane has none, but counts for the sake of lanes that begin
+    the
     /// declaration later.
     public List<Cursor> forwarders() {
         List<Cursor> found = new ArrayList<>(2);
@@ -248,8 +249,8 @@ public final class LaneWorker implements AutoCloseable {
         if (spare.cursor() instanceof Cursor spares) {
             found.add(spares);
         }
-        found.removeIf(
-                cursor -> !cursor.order().waits() && !runner.strays().areRejectedAt(cursor.position(), cursor.timeMs()));
+        found.removeIf(cursor ->
+                !cursor.order().waits() && !runner.strays().areRejectedAt(cursor.position(), cursor.timeMs()));
         return found;
     }
 

@@ -52,7 +52,8 @@ public final class FrontierReporter {
             List<WorkerMessage.Frontier> now = new ArrayList<>(1);
             if (exchange == lane.id.stage()) {
                 for (Cursor cursor : lane.forwarders()) {
-                    now.add(new WorkerMessage.Frontier(exchange, lane.id, FORWARDER, forwardedBeforeMs(cursor), rollback));
+                    now.add(new WorkerMessage.Frontier(
+                            exchange, lane.id, FORWARDER, forwardedBeforeMs(cursor), rollback));
                 }
                 return now;
             }

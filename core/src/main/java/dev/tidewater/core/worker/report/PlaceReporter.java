@@ -37,7 +37,7 @@ final class PlaceReporter {
                             lane.id,
                             new ForwardedPlace(cursor.recentPlace(), lane.outlet.rollbackNumber()),
                             cursor.behindMs(),
- cursor.members().isEmpty()))
+                            cursor.members().isEmpty()))
                     .toList();
             sent = pending.isEmpty() ? null : lane.outlet.barrier(channel, Long.MAX_VALUE);
         }
