@@ -1,21 +1,21 @@
 package dev.tidewater.sim;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import static java.util.Objects.requireNonNull;
-import dev.tidewater.sim.world.Scheduler;
-import dev.tidewater.sim.world.Machine;
-import dev.tidewater.sim.cluster.WorkerNode;
-import java.util.List;
-import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.ledger.History;
 import dev.tidewater.api.guard.Guard;
 import dev.tidewater.api.guard.Hang;
 import dev.tidewater.core.coordinator.view.StuckView;
+import dev.tidewater.core.ledger.History;
+import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.cluster.WorkerNode;
+import dev.tidewater.sim.world.Machine;
+import dev.tidewater.sim.world.Scheduler;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -53,7 +53,9 @@ class ParkedForwarderTest {
             sendNumbered(scene, misplaced, 31, 50);
             assertThat(scene.leader().status().stuck()).isEmpty();
             assertThat(secondLanesOutput(scene)).isEqualTo(numberedAnswers(50));
-            assertThat(valuesIn(scene, "in")).as("copies, once the spare has gone").containsOnlyOnce("e50");
+            assertThat(valuesIn(scene, "in"))
+                    .as("copies, once the spare has gone")
+                    .containsOnlyOnce("e50");
         }
     }
 
@@ -115,7 +117,8 @@ class ParkedForwarderTest {
     }
 
     private static void awaitParking(Scene scene) {
-        scene.await(() -> scene.leader().status().stuck().stream().anyMatch(stuck -> stuck.state() == StuckView.State.PARKED));
+        scene.await(() ->
+                scene.leader().status().stuck().stream().anyMatch(stuck -> stuck.state() == StuckView.State.PARKED));
     }
 
     private void demandAnswerWhileParked(int parkedBin, int otherBin) {

@@ -236,8 +236,7 @@ public final class LaneWorker implements AutoCloseable {
 
     /// The cursors that have appended the copies of all misplaced records before them. Forwards leave as they are read,
     /// with the lane's time then. A declared source's lane has none, but counts for the sake of lanes that begin
-    the
-    /// declaration later.
+    /// the declaration later.
     public List<Cursor> forwarders() {
         List<Cursor> found = new ArrayList<>(2);
         for (Cursor cursor : cursors.all()) {
