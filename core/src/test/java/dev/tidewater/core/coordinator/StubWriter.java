@@ -38,6 +38,9 @@ import java.util.TreeMap;
 
 /// Plays a writer's part in the ledgers and messages, with no events or state behind it.
 public final class StubWriter {
+    /// What each of its heartbeats reports.
+    final List<Problem> told = new ArrayList<>();
+
     public final Writer writer;
     public boolean running = true;
     Site site = Site.UNKNOWN;
@@ -87,7 +90,7 @@ public final class StubWriter {
     /// Releases and scans what it has to, and returns its heartbeat.
     Heartbeat step() {
         List<Followed> followed = new ArrayList<>();
-        List<Problem> problems = new ArrayList<>();
+        List<Problem> problems = new ArrayList<>(told);
         for (LaneId lane : directions == null ? List.<LaneId>of() : directions.lanes()) {
             LedgerReader reader = readers.computeIfAbsent(lane, _ -> new LedgerReader(log, layout, lane));
             while (reader.next() != null) {

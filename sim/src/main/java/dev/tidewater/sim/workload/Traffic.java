@@ -7,6 +7,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidewater.api.Flow;
 import dev.tidewater.api.Partitioning;
 import dev.tidewater.api.graph.Graph;
+import dev.tidewater.core.bridge.Leftovers;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.KeyHash;
@@ -25,6 +28,7 @@ import dev.tidewater.testkit.workload.OperatorsJob;
 import dev.tidewater.testkit.workload.OwnTimeJob;
 import dev.tidewater.testkit.workload.TablesJob;
 import dev.tidewater.testkit.workload.TotalsJob;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -210,6 +214,12 @@ public record Traffic(Layout layout, Values values, int keys, int perSecond, dou
                 .anyMatch(other -> other.index() > source.index() && other.root() == source.root());
     }
 
+    /// Random bytes can have the form of another job's copy, at which a bridge rightly stops for the operator.
+    static byte[] malformed(byte[] origin, byte[] key, Partition partition, int partitions) {
+        Leftovers.Kind kind = Leftovers.kindOf(Slice.of(origin), Slice.of(key), partition, partitions);
+        return kind == Leftovers.Kind.EVENT ? origin : Arrays.copyOf(origin, origin.length + 1);
+    }
+
     private void produce(World world, Stage stage, Dice dice) {
         byte[] key = ("k" + dice.scale(1, keys)).getBytes(UTF_8);
         byte[] value = values.next(dice, world.scheduler().wallMs());
@@ -231,7 +241,13 @@ public record Traffic(Layout layout, Values values, int keys, int perSecond, dou
             case 3 -> any.produce(new Payload(key, dice.bytes(5), Map.of()));
             case 4 -> any.produce(new Payload(null, dice.bytes(24), Map.of(Control.HEADER, new byte[0])));
             case 5 -> any.produce(new Payload(key, value, Map.of(Control.HEADER, new byte[0])));
-            case 6 -> any.produce(new Payload(key, value, Map.of(Origin.HEADER, dice.bytes(20))));
+            case 6 -> {
+                byte[] noise = dice.bytes(20);
+                byte[] origin = bridged == null
+                        ? noise
+                        : malformed(noise, key, any.name(), bridged.partitions().size());
+                any.produce(new Payload(key, value, Map.of(Origin.HEADER, origin)));
+            }
             case 7 -> replayInto(dice.chance(0.7) ? home : any, home.records(), dice);
             case 8 -> any.skip(dice.between(1, 5));
             case 9 -> any.produce(new Payload(new byte[] {(byte) 0xff, key[1]}, value, Map.of()));

@@ -140,10 +140,13 @@ public final class Losses {
         return true;
     }
 
+    /// An evicted writer may wake in a scan that its successor has finished, so what that finds expired is no loss.
+    /// One that has only been halted is still heard, so that one acceptance covers all lanes.
     public void onHeartbeat(Member member) {
+        boolean isReplaced = member.isEvicted() && !member.isExcused();
         for (WorkerMessage.Problem problem : member.heartbeat().problems()) {
             WorkerMessage.Witnessed loss = problem.loss();
-            if (lookout != null && loss != null) {
+            if (lookout != null && loss != null && !(loss.lost().expired() && isReplaced)) {
                 lookout.onLoss(loss.lost(), loss.acceptances());
             }
         }

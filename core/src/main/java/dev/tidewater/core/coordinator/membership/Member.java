@@ -377,7 +377,7 @@ public final class Member {
         isExcused = true;
     }
 
-    boolean isExcused() {
+    public boolean isExcused() {
         return isExcused;
     }
 }

@@ -114,7 +114,8 @@ public final class SpareForwarders {
         }
 
         boolean waits() {
-            return start() instanceof ForwardedPlace start
+            ForwardedPlace start = start();
+            return start != null
                     && requireNonNullElse(start.place().order(), firstOrder).waits();
         }
 
@@ -207,7 +208,8 @@ public final class SpareForwarders {
     public Map<LaneId, ForwardedPlace> dutiesOf(Member member) {
         Map<LaneId, ForwardedPlace> duties = new TreeMap<>();
         postsOf(member).forEach(post -> {
-            if (post.start() instanceof ForwardedPlace start) {
+            ForwardedPlace start = post.start();
+            if (start != null) {
                 duties.put(post.lane.id(), start);
             }
         });

@@ -245,7 +245,8 @@ public final class LaneWorker implements AutoCloseable {
                 found.add(cursor);
             }
         }
-        if (spare.cursor() instanceof Cursor spares) {
+        Cursor spares = spare.cursor();
+        if (spares != null) {
             found.add(spares);
         }
         found.removeIf(cursor ->
