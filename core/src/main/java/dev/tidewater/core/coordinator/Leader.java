@@ -35,7 +35,6 @@ import dev.tidewater.core.coordinator.membership.StartupGate;
 import dev.tidewater.core.coordinator.moves.Mover;
 import dev.tidewater.core.coordinator.placement.Followers;
 import dev.tidewater.core.coordinator.placement.Placer;
-import dev.tidewater.core.coordinator.placement.SpareForwarders;
 import dev.tidewater.core.coordinator.planning.AutoPlanner;
 import dev.tidewater.core.coordinator.planning.PlanViews;
 import dev.tidewater.core.coordinator.planning.PlanningQueue;

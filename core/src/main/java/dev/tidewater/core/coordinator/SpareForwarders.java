@@ -1,4 +1,4 @@
-package dev.tidewater.core.coordinator.placement;
+package dev.tidewater.core.coordinator;
 
 import static java.util.Objects.requireNonNullElse;
 
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Names a second writer to forward a lane's misplaced records, while the whole source would otherwise wait for the
 /// lane's housekeeping bin. No result depends on its choices, so they are in no ledger.
-public final class SpareForwarders {
+final class SpareForwarders {
     /// How long the first spare gets to end a lane's lateness. Each one after it gets twice as long.
     private static final long FIRST_TRY_MS = 1_000;
 
@@ -180,7 +180,7 @@ public final class SpareForwarders {
     private final SortedMap<LaneId, Post> posts = new TreeMap<>();
 
     /// @param onChanged hears of each writer that gains or loses a lane
-    public SpareForwarders(
+    SpareForwarders(
             CoordinatorContext context, Collection<Lane> lanes, Loads loads, Consumer<Member> onChanged) {
         this.context = context;
         this.loads = loads;
@@ -191,21 +191,21 @@ public final class SpareForwarders {
                 .forEach(lane -> posts.put(lane.id(), new Post(lane)));
     }
 
-    public void onReport(Forwarded report) {
+    void onReport(Forwarded report) {
         Post post = posts.get(report.lane());
         if (post != null) {
             post.onReport(report, context.clock().nowMs());
         }
     }
 
-    public void review() {
+    void review() {
         Set<LaneId> late = context.board().lateForwarders();
         posts.forEach(
                 (id, post) -> post.review(late.contains(id), context.clock().nowMs()));
     }
 
     /// The lanes for which a writer is the spare, each with the place where it can start.
-    public Map<LaneId, ForwardedPlace> dutiesOf(Member member) {
+    Map<LaneId, ForwardedPlace> dutiesOf(Member member) {
         Map<LaneId, ForwardedPlace> duties = new TreeMap<>();
         postsOf(member).forEach(post -> {
             ForwardedPlace start = post.start();
