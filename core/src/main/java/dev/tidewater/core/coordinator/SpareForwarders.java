@@ -180,8 +180,7 @@ final class SpareForwarders {
     private final SortedMap<LaneId, Post> posts = new TreeMap<>();
 
     /// @param onChanged hears of each writer that gains or loses a lane
-    SpareForwarders(
-            CoordinatorContext context, Collection<Lane> lanes, Loads loads, Consumer<Member> onChanged) {
+    SpareForwarders(CoordinatorContext context, Collection<Lane> lanes, Loads loads, Consumer<Member> onChanged) {
         this.context = context;
         this.loads = loads;
         this.onChanged = onChanged;
