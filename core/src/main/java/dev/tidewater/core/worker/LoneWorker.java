@@ -52,6 +52,8 @@ final class LoneWorker {
                 logbook.acceptances(), List.of(), logbook.givenUp(), logbook.setBacksMs(), false);
         messages.add(
                 new CoordinatorMessage.Directions(term, List.of(lane), false, 0, 0, 0, losses, null, null, null, null));
+        // No leader will tell the time, and stamps in doubt would wait for one.
+        messages.add(new CoordinatorMessage.AgreedTime(clock.wallMs(), null));
         Link link = new OneWayLink(messages);
         return new Worker(
                 writer, Site.UNKNOWN, true, layout, versions, WorkerSettings.DEFAULT, log, state, link, clock);
