@@ -91,7 +91,7 @@ final class KafkaAppender implements Appender {
     }
 
     @Override
-    public Optional<Landmark> landmark() {
+    public Optional<Landmark> lastAcknowledged() {
         return producer.sent.last(route);
     }
 

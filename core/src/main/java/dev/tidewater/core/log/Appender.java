@@ -19,7 +19,7 @@ public interface Appender {
     long acknowledged();
 
     /// The last batch that the log has acknowledged, if its place is known.
-    default Optional<Landmark> landmark() {
+    default Optional<Landmark> lastAcknowledged() {
         return Optional.empty();
     }
 

@@ -167,7 +167,7 @@ final class SimAppender implements Appender {
     }
 
     @Override
-    public Optional<Landmark> landmark() {
+    public Optional<Landmark> lastAcknowledged() {
         return Optional.ofNullable(last);
     }
 

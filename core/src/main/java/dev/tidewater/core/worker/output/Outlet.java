@@ -266,7 +266,7 @@ public final class Outlet {
     /// The last batch that has been acknowledged in each sink that has had any.
     public List<Sighting> lastSent() {
         return stage.sinks(lane.index()).stream()
-                .flatMap(sink -> log.appender(sink).landmark().map(last -> new Sighting(sink, last)).stream())
+                .flatMap(sink -> log.appender(sink).lastAcknowledged().map(last -> new Sighting(sink, last)).stream())
                 .toList();
     }
 
