@@ -1,8 +1,9 @@
-# clocks-5: events from while no worker ran can keep one broker's wrong time
+# clocks-5: events from while no worker ran kept one broker's wrong time
 
-- **Open.** It is what remains of [engine-1](engine-1.md) and [J-7](J-7.md).
-- **Found by** reasoning about those fixes, and shown in the simulator.
-- **How it shows.** A broker is ten minutes behind for 30 s while the job is down, and is set right before the job starts. Those events all count at their lane's last time. Stamps that were ahead are kept as far as they have come true. By reading, a clock that runs away in steps of under five seconds is believed too.
-- **Cause.** A ruling measures the broker's error when it is appended, and by then there is none.
-- **What could end it.** The size of a step back among the stamps gives the error, if the input had no gap there. Where it had one, a wrong clock cannot be told from a silence. This was not tried.
-- **Test.** `WrongClockTest.aBacklogCountsAtItsArrivalThoughTheClockWasSetRightBeforeItWasRead` is expected to fail.
+- **Found by** reasoning about the fixes of [engine-1](engine-1.md) and [J-7](J-7.md), and shown in the simulator.
+- **How it showed.** A broker was ten minutes behind for 30 s while the job was down, and was set right before the job started. Those events all counted at their lane's last time.
+- **Cause.** A ruling measures the broker's error when it is appended, and by then there was none.
+- **Fix.** `ClockSteps` pairs a step back among the stamps with a step forward of the same size, within 5 s. The writer appends a correction for the records between them.
+- **What remains.** If a silence of over 5 s hides either step, or the clock drifts away and back, the stamps stay. The log is then the same as that of other arrivals under another clock. For the same reason, a silence that happens to have the size of a step back is taken for its other end. See [clocks in dispute](../clocks-in-dispute.md).
+- **Cost.** Format 6 has a new control record. A backlog with a step back waits for one more append.
+- **Tests.** `WrongClockTest.aBacklogCountsAtItsArrivalThoughTheClockWasSetRightBeforeItWasRead` and `aWrongStretchInTheMiddleOfAnOldBacklogIsCorrected`.

@@ -7,4 +7,4 @@
 - **Cost.** None.
 - **Test.** `UpgradedStateTest.aValueIsNotShownOnceAShorterLifeHasEndedIt`
 
-**Still open.** The script that found it still fails. An idle lane that waits for no others answers as of its last record, and no timer is due that would move its time. The question should have the lane ticked to the present. `KeyInspectorTest` has a case that is expected to fail.
+That left an idle lane that waits for no others, which answered as of its last record. The question now has the lane ticked to the present, which costs one append (`KeyInspectorTest.anIdleLaneGivesNoAnswerFromBeforeTheQuestion`).
