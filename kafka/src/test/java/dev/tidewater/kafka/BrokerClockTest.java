@@ -1,4 +1,5 @@
 package dev.tidewater.kafka;
+import dev.tidewater.testing.KnownBug;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -70,5 +71,13 @@ class BrokerClockTest {
         slow.onStamped(0, 9_000_000, 1_000_000, 0);
 
         assertThat(slow.presentMs()).isBetween(8_999_999L, 9_000_000L);
+    }
+
+    @Test
+    @KnownBug(id = "clocks-7", failsWith = "the present before any append")
+    void beforeThatThisMachinesClockDoesNotDecide() {
+        assertThat(new BrokerClock(() -> 1_000_000, () -> 0).presentMs())
+                .as("the present before any append")
+                .isEqualTo(new BrokerClock(() -> 9_000_000, () -> 0).presentMs());
     }
 }

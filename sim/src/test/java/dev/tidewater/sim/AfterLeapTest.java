@@ -1,4 +1,8 @@
 package dev.tidewater.sim;
+import dev.tidewater.testing.KnownBug;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.State;
+import dev.tidewater.api.KeyedFunction;
 
 import static dev.tidewater.sim.Shop.TEXT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -173,5 +177,30 @@ class AfterLeapTest {
             scene.pass(20);
             return scene.sink.end() - markers;
         }
+    }
+
+    private record Reminder() implements KeyedFunction<String, String, String> {
+        @Override
+        public List<State> states() {
+            return List.of();
+        }
+
+        @Override
+        public void onEvent(String value, Context<String, String> context) {
+            context.setTimer(context.timeMs() + MINUTE.toMillis(), 0);
+        }
+
+        @Override
+        public void onTimer(long tag, Context<String, String> context) {
+            context.emit("reminder");
+        }
+    }
+
+    @Test
+    @KnownBug(id = "B-14", failsWith = "the timers that have fired")
+    void aFunctionsOwnTimerFromALeapFiresAfterAnOfflineSavepoint() throws IOException {
+        Shop.Reading reminding = flow -> source(flow).process("remind", new Reminder());
+        assertThat(answersAround(0, reminding)).containsExactly("reminder 1");
+        assertThat(answersAround(LEAP_MS, reminding)).as("the timers that have fired").containsExactly("reminder 1");
     }
 }

@@ -1,4 +1,5 @@
 package dev.tidewater.sim;
+import dev.tidewater.testing.KnownBug;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -286,5 +287,18 @@ class WrongClockTest {
         scene.startAll();
 
         assertAllCountedWithin(GAP_MS);
+    }
+
+    @Test
+    @KnownBug(id = "clocks-5", failsWith = "the error of the backlog's times")
+    void aBacklogIsCorrectedThoughASilenceHidesTheEndOfItsWrongStretch() {
+        scene.killAll();
+        stepBroker(-600_000, 30);
+        scene.pass(100);
+        scene.startAll();
+        scene.pass(30);
+
+        assertThat(scene.answered()).isEqualTo(scene.sent());
+        assertThat(scene.worstErrorMs()).as("the error of the backlog's times").isLessThan(5_000);
     }
 }
