@@ -6,4 +6,4 @@
 - **Fix.** Only a restore begins an era. Each resize hands on that restore's time (`JobSpec.restoredMs`).
 - **Not chosen.** The first incarnation's number as the era. It begins again at 1 on another Kafka.
 - **Cost.** One number in the record of a job that was restored and then resized.
-- **Test.** `ResizedTableTest` changes one row 60 times through two resizes, with and without a restore before them.
+- **Test.** `ResizedTableTest` changes one row 60 times through two resizes, with and without a restore before them. The layouts' workers stall in turn, so that both have copies that count. Without that, the test passed on the faulty code.

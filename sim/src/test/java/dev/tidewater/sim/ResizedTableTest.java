@@ -8,7 +8,9 @@ import dev.tidewater.api.KeyedStream;
 import dev.tidewater.api.TableTime;
 import dev.tidewater.core.resize.Sizes;
 import dev.tidewater.core.savepoint.Allowances;
+import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Resizer;
+import dev.tidewater.sim.world.Scheduler;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,9 +37,12 @@ class ResizedTableTest {
     }
 
     private void resizeWhileTheRowChanges(Shop shop, int bins) {
-        Resizer resizer = new Resizer(shop.cluster, _ -> {});
+        List<Cluster> layouts = new ArrayList<>(List.of(shop.cluster));
+        Resizer resizer = new Resizer(shop.cluster, layouts::add);
         shop.await(shop.leader().resizes().begin(new Sizes(1, bins, 1, bins))::isDone);
         for (int round = 0; round < 30; round++) {
+            // The layouts take turns at being the later one.
+            layouts.get(round % layouts.size()).workers().forEach(node -> node.machine().stall(200 * Scheduler.MS));
             int number = right.size() + 1;
             shop.send(shop.kafka(), "rows", "row" + number);
             shop.pass(2);
