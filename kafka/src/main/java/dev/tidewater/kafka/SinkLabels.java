@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.UUID;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.ApiException;
@@ -74,11 +76,23 @@ public final class SinkLabels {
 
     private void write(String sink, long value) {
         try {
+            if (!mayAlter(sink)) {
+                LOG.info("{} gets no label of its job, which takes AlterConfigs on it.", sink);
+                return;
+            }
             new TopicTrimmer(topics).set(sink, TopicConfig.FLUSH_MS_CONFIG, value);
         } catch (RetriableException e) {
             throw e;
         } catch (ApiException e) {
             LOG.warn("The flush.ms of {}, which names its job, cannot be set: {}", sink, e.toString());
         }
+    }
+
+    private boolean mayAlter(String sink) {
+        DescribeTopicsOptions withRights = new DescribeTopicsOptions().includeAuthorizedOperations(true);
+        var described = topics.join(
+                topics.admin().describeTopics(List.of(sink), withRights).allTopicNames());
+        var rights = requireNonNull(described.get(sink)).authorizedOperations();
+        return rights == null || rights.contains(AclOperation.ALTER_CONFIGS);
     }
 }

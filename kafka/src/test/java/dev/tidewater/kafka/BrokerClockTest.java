@@ -1,8 +1,8 @@
 package dev.tidewater.kafka;
-import dev.tidewater.testing.KnownBug;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

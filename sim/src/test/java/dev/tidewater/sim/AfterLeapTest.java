@@ -1,16 +1,15 @@
 package dev.tidewater.sim;
-import dev.tidewater.testing.KnownBug;
-import dev.tidewater.api.Context;
-import dev.tidewater.api.State;
-import dev.tidewater.api.KeyedFunction;
 
 import static dev.tidewater.sim.Shop.TEXT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Aggregate;
+import dev.tidewater.api.Context;
 import dev.tidewater.api.Flow;
+import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.KeyedStream;
 import dev.tidewater.api.Partitioning;
+import dev.tidewater.api.State;
 import dev.tidewater.api.Windows;
 import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.log.FenceMemory;
@@ -18,6 +17,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.savepoint.Allowances;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.world.Scheduler;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -201,6 +201,8 @@ class AfterLeapTest {
     void aFunctionsOwnTimerFromALeapFiresAfterAnOfflineSavepoint() throws IOException {
         Shop.Reading reminding = flow -> source(flow).process("remind", new Reminder());
         assertThat(answersAround(0, reminding)).containsExactly("reminder 1");
-        assertThat(answersAround(LEAP_MS, reminding)).as("the timers that have fired").containsExactly("reminder 1");
+        assertThat(answersAround(LEAP_MS, reminding))
+                .as("the timers that have fired")
+                .containsExactly("reminder 1");
     }
 }

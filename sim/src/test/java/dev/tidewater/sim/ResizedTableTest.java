@@ -42,7 +42,9 @@ class ResizedTableTest {
         shop.await(shop.leader().resizes().begin(new Sizes(1, bins, 1, bins))::isDone);
         for (int round = 0; round < 30; round++) {
             // The layouts take turns at being the later one.
-            layouts.get(round % layouts.size()).workers().forEach(node -> node.machine().stall(200 * Scheduler.MS));
+            layouts.get(round % layouts.size())
+                    .workers()
+                    .forEach(node -> node.machine().stall(200 * Scheduler.MS));
             int number = right.size() + 1;
             shop.send(shop.kafka(), "rows", "row" + number);
             shop.pass(2);

@@ -1,11 +1,11 @@
 package dev.tidewater.sim;
-import dev.tidewater.testing.KnownBug;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Partitioning;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.world.Machine;
+import dev.tidewater.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
