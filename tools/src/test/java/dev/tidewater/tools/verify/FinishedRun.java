@@ -46,9 +46,8 @@ import java.util.function.LongConsumer;
 
 /// The logs that a faultless engine leaves after ten seconds of the fleet job, with bad and misplaced records. Under
 /// the third rules each copy arrives in its original's millisecond. Under the fourth it comes up to 18 ms later, with
-/// its
-/// original's time, and the lanes wait for frontiers. Each lane has two bins, and half-way through, bin 1 of the first
-/// lane moves from generation 1 to generation 2.
+/// its original's time, and the lanes wait for frontiers. Each lane has two bins, and half-way through, bin 1 of the
+/// first lane moves from generation 1 to generation 2.
 final class FinishedRun {
     static final long START_MS = 1_000_000;
     static final long CUT_MS = START_MS + 5_001;
@@ -63,6 +62,7 @@ final class FinishedRun {
     private final List<Long> cut;
     private final Reference reference;
     private final boolean datesCopies;
+    private final boolean copiesUnreadableKeys;
     /// Each appends a copy, at the time that it is given.
     private final List<LongConsumer> copiesUnderWay = new ArrayList<>();
 
@@ -73,6 +73,7 @@ final class FinishedRun {
     FinishedRun(int format, int rejecting) {
         this.rejecting = rejecting;
         datesCopies = format >= Formats.FOURTH;
+        copiesUnreadableKeys = format >= Formats.SIXTH;
         layout = new Layout(
                 Flow.graphOf(new FleetJob(), Map.of("window", "1s", "grace", "1s")),
                 new JobSpec(2, 4, 2, 4, "secret", Map.of(), format).withTrial(datesCopies ? JobSpec.TRIAL_EVENTS : 0));
@@ -191,7 +192,8 @@ final class FinishedRun {
             reject(offset, nowMs);
         }
         reference.accept(new Lane(0, lane), Input.event(offset, nowMs, keyBytes, valueBytes));
-        int home = key.length() <= 0 || keyBytes[0] == (byte) 0xff ? lane : Homes.lane(keyBytes, 2);
+        boolean stays = key.length() <= 0 || (keyBytes[0] == (byte) 0xff && !copiesUnreadableKeys);
+        int home = stays ? lane : Homes.lane(keyBytes, 2);
         if (home != lane && datesCopies) {
             Origin origin = new Origin(new LaneId(0, lane), offset, nowMs);
             copiesUnderWay.add(laterMs -> copy(origin, home, keyBytes, valueBytes, laterMs));

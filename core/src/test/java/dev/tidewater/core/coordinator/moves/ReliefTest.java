@@ -20,8 +20,7 @@ import org.junit.jupiter.api.Test;
 /// Moves to and from overloaded workers. No follower gets level with its lane until a test lets it.
 class ReliefTest {
     private final Rig rig = Rig.running(2, 0);
-    private final List<CoordinatorMessage.Roles> rolesAtRest =
-            requireNonNull(rig.writer("w1").directions.roles());
+    private final List<CoordinatorMessage.Roles> rolesAtRest = rolesForBins();
 
     ReliefTest() {
         rig.writers.values().forEach(writer -> {
@@ -150,8 +149,15 @@ class ReliefTest {
         assertThat(rig.records(LedgerRecord.Assign.class)).hasSize(placements);
     }
 
-    private boolean isAwaited(MoveView step) {
+    /// The stubs forward nothing, so the leader also makes them spare forwarders, which is no part of a move.
+    private List<CoordinatorMessage.Roles> rolesForBins() {
         return requireNonNull(rig.writer("w1").directions.roles()).stream()
+                .map(roles -> roles.forwardingFrom(null))
+                .toList();
+    }
+
+    private boolean isAwaited(MoveView step) {
+        return rolesForBins().stream()
                 .filter(roles -> roles.lane().stage() == step.stage() && !rolesAtRest.contains(roles))
                 .flatMapToInt(roles -> roles.awaited().stream()
                         .map(bin -> rig.layout
@@ -161,7 +167,7 @@ class ReliefTest {
     }
 
     private List<LaneId> awaitedLanes() {
-        return requireNonNull(rig.writer("w1").directions.roles()).stream()
+        return rolesForBins().stream()
                 .filter(roles -> !roles.awaited().isEmpty() && !rolesAtRest.contains(roles))
                 .map(CoordinatorMessage.Roles::lane)
                 .toList();
