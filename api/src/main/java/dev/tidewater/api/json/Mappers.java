@@ -93,7 +93,7 @@ final class Mappers {
     }
 
     private static JsonMapper.Builder forValues(JsonMapper.Builder strict) {
-        return sixth(strict.addModule(UnwrittenFields.module()))
+        return sixth(strict.addModule(UnwrittenFields.module()).addModule(WrittenTraces.module()))
                 .enable(DeserializationFeature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE);
     }
 
@@ -133,8 +133,7 @@ final class Mappers {
     }
 
     /// A factory has one table of the names that it has read. By default it fails when many of them have like hashes,
-    /// so
-    /// a record's fate would depend on all that the process has read before.
+    /// so a record's fate would depend on all that the process has read before.
     private static JsonFactoryBuilder factory() {
         return new JsonFactoryBuilder().disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW);
     }

@@ -67,7 +67,6 @@ final class ClassHomes {
         }
         if (jar.getJarEntry(path) != null) {
             boolean isReserved = name.startsWith(FixedOrder.class.getName())
-                    || name.equals(JobTraces.class.getName())
                     || ClassLoader.getPlatformClassLoader().getResource(path) != null;
             return isReserved ? Home.ENGINE : Home.JAR;
         }

@@ -9,6 +9,7 @@ import java.lang.classfile.CodeTransform;
 import java.lang.classfile.MethodBuilder;
 import java.lang.classfile.MethodElement;
 import java.lang.classfile.constantpool.MemberRefEntry;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.StreamSupport;
 
@@ -21,14 +22,21 @@ final class Instructions {
 
     /// Leaves a class as it is unless it refers to a member that `matters`.
     static byte[] replace(byte[] original, Predicate<MemberRefEntry> matters, CodeTransform change) {
+        return change(original, matters, _ -> replacing(change));
+    }
+
+    static ClassTransform replacing(CodeTransform change) {
+        return ClassTransform.transformingMethods((method, part) -> replace(method, part, change));
+    }
+
+    /// The same, for a change that may add members.
+    static byte[] change(
+            byte[] original, Predicate<MemberRefEntry> matters, Function<ClassModel, ClassTransform> change) {
         try {
             ClassModel model = FILES.parse(original);
             boolean isAffected = StreamSupport.stream(model.constantPool().spliterator(), false)
                     .anyMatch(entry -> entry instanceof MemberRefEntry member && matters.test(member));
-            return isAffected
-                    ? FILES.transformClass(
-                            model, ClassTransform.transformingMethods((method, part) -> replace(method, part, change)))
-                    : original;
+            return isAffected ? FILES.transformClass(model, change.apply(model)) : original;
         } catch (IllegalArgumentException e) {
             throw new LinkageError("a class file cannot be read: " + e.getMessage(), e);
         }

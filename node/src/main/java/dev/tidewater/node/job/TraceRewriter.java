@@ -3,6 +3,7 @@ package dev.tidewater.node.job;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_void;
 
+import dev.tidewater.api.guard.JobTraces;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Opcode;
@@ -10,6 +11,7 @@ import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.util.function.Predicate;
 
 /// Has the stack traces that a job's class reads or prints pass through [JobTraces]. It goes by a method's name and
 /// type, since only loading its class would tell whether that is an exception.
@@ -21,7 +23,8 @@ final class TraceRewriter {
     private TraceRewriter() {}
 
     static byte[] rewrite(byte[] original) {
-        return Instructions.replace(original, member -> reads(member) || prints(member), TraceRewriter::rewrite);
+        Predicate<MemberRefEntry> matters = member -> reads(member) || prints(member);
+        return Instructions.replace(MethodReferences.toLambdas(original, matters), matters, TraceRewriter::rewrite);
     }
 
     private static void rewrite(CodeBuilder code, CodeElement element) {

@@ -3,6 +3,7 @@ package dev.tidewater.node.job;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.graph.Rules;
+import dev.tidewater.api.guard.JobTraces;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,16 +33,36 @@ class JobTracesTest {
                             String frames = java.util.Arrays.toString(e.getStackTrace());
                             var text = new java.io.StringWriter();
                             new IllegalStateException("bad amount", e).printStackTrace(new java.io.PrintWriter(text));
-                            return text + frames;
+                            return text + frames + byReference() + asJson();
                         }
                     }
+
+                    static String byReference() {
+                        var other = new Refusal();
+                        var text = new java.io.StringWriter();
+                        java.util.function.Consumer<java.io.PrintWriter> bound = other::printStackTrace;
+                        bound.accept(new java.io.PrintWriter(text));
+                        return text + java.util.Optional.of(new Refusal())
+                                .map(Throwable::getStackTrace).map(java.util.Arrays::toString).get();
+                    }
+
+                    static String asJson() {
+                        var codec = dev.tidewater.api.Codecs.json(Failure.class).forUse(dev.tidewater.api.Use.SINK);
+                        return new String(dev.tidewater.api.Codecs.encode(codec, new Failure(new Refusal())));
+                    }
+
+                    public record Failure(Exception error) {}
+
+                    public static class Refusal extends Exception {}
                 }
                 """);
         assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, "-proc:none", source.toString()))
                 .isZero();
         try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(folder.resolve("job.jar")))) {
-            jar.putNextEntry(new JarEntry("Parser.class"));
-            Files.copy(folder.resolve("Parser.class"), jar);
+            for (String name : List.of("Parser.class", "Parser$Failure.class", "Parser$Refusal.class")) {
+                jar.putNextEntry(new JarEntry(name));
+                Files.copy(folder.resolve(name), jar);
+            }
         }
     }
 
@@ -60,6 +81,7 @@ class JobTracesTest {
         assertThat(parser.apply(() -> {}))
                 .isEqualTo(Optional.<Runnable>of(() -> {}).map(parser).orElseThrow())
                 .contains("bad amount", "Caused by", "Long.parseLong", "Parser.java:5", "Parser.java:9")
+                .contains("Parser.byReference", "\"methodName\":\"asJson\"")
                 .doesNotContain("JobTracesTest");
     }
 
@@ -79,5 +101,12 @@ class JobTracesTest {
     @Test
     void earlierRulesKeepTheWholeTrace() throws Exception {
         assertThat(parser(Rules.FIFTH).apply(() -> {})).contains("JobTracesTest");
+    }
+
+    @Test
+    void anotherProgramsTraceStaysWhole() {
+        StackTraceElement[] trace = {new StackTraceElement("app", null, null, "shop.Till", "ring", "Till.java", 7)};
+
+        assertThat(JobTraces.ownOf(trace.clone())).containsExactly(trace);
     }
 }

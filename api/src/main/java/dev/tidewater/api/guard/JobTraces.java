@@ -1,14 +1,15 @@
-package dev.tidewater.node.job;
+package dev.tidewater.api.guard;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Cuts a stack trace down to one call of a job's code. The engine has several ways to make the same call, so its
-/// frames would make a replay differ. Only classes that [TraceRewriter] has changed use this.
+/// frames would make a replay differ. The loader has a job's classes call this, and the JSON codec does.
 public final class JobTraces {
     /// Stands for all that is left out, so that code which asks for its caller finds one.
     private static final StackTraceElement ENGINE =
@@ -17,8 +18,10 @@ public final class JobTraces {
     private JobTraces() {}
 
     public static StackTraceElement @Nullable [] ownOf(StackTraceElement @Nullable [] trace) {
-        if (trace == null) {
-            return null;
+        // A trace from another program, which came as input, stays whole.
+        if (trace == null
+                || Stream.of(trace).noneMatch(frame -> frame.getClassName().startsWith("dev.tidewater."))) {
+            return trace;
         }
         List<StackTraceElement> kept = new ArrayList<>();
         int ownEnd = 0;
