@@ -1,5 +1,6 @@
 package dev.tidewater.sim;
 
+import dev.tidewater.core.model.Formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -155,6 +156,26 @@ class ReshapingTest {
             shop.restore(shop.awaitSavepoint(), shop.kafka(), Allowances.NONE, next, 2);
 
             assertThat(Shop.read(shop.kafka(), "added")).isEqualTo(sent);
+        }
+    }
+
+    @Test
+    void earlyRecordsKeepTheirHeadersInAJobOfAnEarlierRelease() throws IOException {
+        Graph first = Shop.graphOf(flow -> flow.source("in", Shop.TEXT, Shop.TEXT));
+        Graph next = Shop.graphOf(flow -> {
+            var in = flow.source("in", Shop.TEXT, Shop.TEXT);
+            flow.source("new", Shop.TEXT, Shop.TEXT)
+                    .records()
+                    .map(record -> record.value() + " " + record.headers().text("from"))
+                    .sink("added", Shop.TEXT);
+            return in;
+        });
+        var early = new Stored.Payload(new byte[] {'k'}, new byte[] {'a'}, Map.of("from", new byte[] {'b'}));
+        Graph wired = first.within(first.wiring().extendedBy(next));
+        try (Shop shop = new Shop(2, wired, Formats.FIFTH, Map.of("new", early))) {
+            shop.restore(shop.stop(), shop.kafka(), Allowances.NONE, next, 2);
+
+            assertThat(Shop.read(shop.kafka(), "added")).containsExactly("a b");
         }
     }
 

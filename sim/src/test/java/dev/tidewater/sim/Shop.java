@@ -1,5 +1,6 @@
 package dev.tidewater.sim;
 
+import dev.tidewater.core.model.Formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -95,7 +96,13 @@ final class Shop implements AutoCloseable {
     }
 
     Shop(int lanes, Graph graph) {
-        World world = kafkaFor(new Layout(graph, specOf(lanes, startsOf(graph))));
+        this(lanes, graph, Formats.NEWEST, Map.of());
+    }
+
+    /// For a job that was created with a format, and finds a record in some of its topics when it starts.
+    Shop(int lanes, Graph graph, int format, Map<String, Stored.Payload> found) {
+        World world = kafkaFor(new Layout(graph, specOf(lanes, startsOf(graph), format)));
+        found.forEach((topic, record) -> first(world, topic).produce(record));
         Ledgers seen = new Ledgers(world.layout(), world.brokers(), scheduler);
         cluster = new Cluster(world);
         offline = new Offline(cluster, seen);
@@ -117,8 +124,8 @@ final class Shop implements AutoCloseable {
                 .collect(toMap(topic -> topic, _ -> List.of(0L)));
     }
 
-    private JobSpec specOf(int lanes, Map<String, List<Long>> starts) {
-        return new JobSpec(lanes, lanes, 1, 1, "secret" + scheduler.nowNs(), starts);
+    private JobSpec specOf(int lanes, Map<String, List<Long>> starts, int format) {
+        return new JobSpec(lanes, lanes, 1, 1, "secret" + scheduler.nowNs(), starts, format);
     }
 
     private World kafkaFor(Layout layout) {
@@ -221,7 +228,7 @@ final class Shop implements AutoCloseable {
         List<String> none = List.of();
         Layout next = handover.layoutOf(
                 graph,
-                specOf(lanes, handover.bridgeStarts(startsOf(graph), none)),
+                specOf(lanes, handover.bridgeStarts(startsOf(graph), none), Formats.NEWEST),
                 new Restoration(
                         "",
                         "",

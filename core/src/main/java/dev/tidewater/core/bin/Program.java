@@ -81,10 +81,11 @@ final class Program {
         this.recordOrder = RecordOrder.of(layout);
         this.stage = stage;
         this.readsEnvelopes = Envelope.isRead(layout.graph(), stage.root());
-        this.keepsEnvelopes = Envelope.isKept(layout.graph(), stage.root());
         this.loader = layout.graph().loader();
         Node root = layout.graph().nodes().get(stage.root());
         awaitsSource = layout.graph().awaits(root);
+        // An added lane begins under the job's first rules, and its early records are run under later ones.
+        keepsEnvelopes = awaitsSource || Envelope.isKept(layout.graph(), stage.root());
         keyCodec = root instanceof Node.Source source ? source.keyCodec() : ((Node.Exchange) root).keyCodec();
         valueCodec = root instanceof Node.Source source ? source.valueCodec() : ((Node.Exchange) root).valueCodec();
         tombstone = root instanceof Node.Source source ? source.tombstone() : null;
