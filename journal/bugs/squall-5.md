@@ -2,10 +2,17 @@
 
 - **Found by** the outside test that checks clients' records under a storm of faults.
 - **How it showed.** A source gained a partition 6 s after an upgrade. After `accept-loss`, a final savepoint and a restore, the job ran its old code for good.
-- **Cause.** A savepoint needs all lanes in one version, so the job stops at the upgrade's very time. A restore took the version that was in force just before its savepoint's time.
-- **Fix.** Unless it is given other code, a restore takes the version that is due at that time.
-- **Cost.** None.
-- **Test.** `JobRestoreTest.anUpgradeThatIsDueAtTheSavepointsTimeHolds`.
+- **Cause.** The job stops at the upgrade's time, or up to 5 s before it. A restore took the version that was in force just before its savepoint's time, and dropped all later ones.
+- **Fix.** Unless it is given other code, a restore starts with the version that is due at that time. After a final savepoint it also takes over the later ones, with their times (`PendingUpgrades`).
+  They are checked and stored again, since a restored job numbers its operators anew. The job's record lists them, so the cluster's ledger and each lane's first checkpoint begin with them.
+- **Cost.** One more field in the record. A restore no longer cancels a pending upgrade.
+- **Test.** Three cases of `JobRestoreTest`, from `anUpgradeThatIsDueAtTheSavepointsTimeHolds` on.
 
-If the partitions are found within 5 s of the upgrade's time, the job stops before that time. The restore then says that the upgrade has to be given again, as for any that has yet to begin.
-Carrying such a version into the restored job, with its time, has not been tried.
+| Option | Why not |
+|---|---|
+| Have the new leader announce the versions, as after an upgrade | Its record comes behind the backlog, which would run under the old code. |
+| Take pending versions from any savepoint | An operator restores a live savepoint from before an upgrade in order to be rid of that upgrade. |
+| Carry a version that adds topics, too | An added stage has no first checkpoint, so the savepoint's waiting records would have no place. |
+
+A version that adds topics therefore holds from the savepoint's time if it is due within 10 s of it, which covers every upgrade that the job had begun. `up` says by how much it is early.
+A later one has to be given again, as in 0.5.0.

@@ -1,6 +1,5 @@
 package dev.tidewater.sim;
 
-import dev.tidewater.core.model.Formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import dev.tidewater.api.graph.GraphChange;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.message.CoordinatorMessage.Directions;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.savepoint.Allowances;

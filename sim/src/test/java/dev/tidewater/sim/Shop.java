@@ -1,6 +1,5 @@
 package dev.tidewater.sim;
 
-import dev.tidewater.core.model.Formats;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -21,6 +20,7 @@ import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node.Source;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;

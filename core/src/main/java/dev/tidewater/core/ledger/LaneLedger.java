@@ -174,7 +174,9 @@ public final class LaneLedger {
                         ? 0
                         : spec.startMs(layout.graph().rootOfStage(stage.index())),
                 fenceOffsets,
-                List.of());
+                stage.kind() == Stage.Kind.BRIDGE || stage.isAdded()
+                        ? List.of()
+                        : spec.beginning().comingVersions());
         LanePlace place = resizing == null ? null : resizing.placeFor(lane);
         origin = place == null ? first : first.goingOnAt(place);
         statuses = new Statuses(stage.binsPerLane(), new BinStatus(0, origin, origin));

@@ -198,7 +198,8 @@ public record Handover(
                         .sorted()
                         .toList(),
                 List.of(),
-                null);
+                null,
+                List.of());
     }
 
     /// A job has moved only if this Kafka has none of its topics.

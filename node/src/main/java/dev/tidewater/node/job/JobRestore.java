@@ -268,7 +268,7 @@ public final class JobRestore implements AutoCloseable {
                 .withHistoryEnds(
                         fresh(JobCreation.endsOf(layout.spec().startOffsets().keySet(), topics), layout, handover))
                 .restoredBy(completed);
-        JobRecord draft = new JobRecord(
+        JobRecord unupgraded = new JobRecord(
                 JobRecord.VERSION,
                 UUID.randomUUID().toString(),
                 graph.name(),
@@ -285,9 +285,13 @@ public final class JobRestore implements AutoCloseable {
                 null,
                 null);
         handover.whatIsLeft(layout).forEach(progress);
-        if (JobVersion.newestOf(saved.upgrades()).number() > saved.version()) {
-            progress.accept("An upgrade had yet to begin at the savepoint's time. Give it again if you still want it.");
-        }
+        JobRecord draft = former == null
+                ? unupgraded
+                : former.pending()
+                        .handTo(
+                                unupgraded,
+                                new VersionStore(unupgraded, code, graph, storeOf(config), request.scratch()),
+                                progress);
         return replaced == null
                 ? draft.propose(topics)
                 : replaced.amend(topics, newest -> newest.id().equals(replaced.id()) ? draft : newest);

@@ -33,8 +33,7 @@ public final class SavedCode {
     /// Those that had begun at the savepoint's time.
     private final List<JobVersion> upgrades;
 
-    /// The same, with any that was to begin at that very time.
-    private final List<JobVersion> due;
+    private final PendingUpgrades pending;
 
     /// The `url` is the savepoint's.
     public SavedCode(Savepoint savepoint, JobRecord job, String url) throws IOException {
@@ -51,11 +50,8 @@ public final class SavedCode {
         this.upgrades = savepoint.job().upgrades().stream()
                 .filter(each -> each.number() <= savepoint.job().version())
                 .toList();
-        this.due = savepoint.job().upgrades().stream()
-                .filter(each -> upgrades.contains(each)
-                        || each.fromMs() <= savepoint.job().timeMs())
-                .toList();
         this.versions = new VersionStore(job, first, first.graph(job.params()), url, scratch);
+        this.pending = new PendingUpgrades(savepoint, job.spec(), versions);
     }
 
     /// Empty if no job wrote the savepoint.
@@ -89,7 +85,11 @@ public final class SavedCode {
 
     /// That of the version which a restored job goes on with, unless it is given other code.
     VersionStore.Recipe dueRecipe() {
-        return versions.newest(due);
+        return versions.recipe(pending.first().id());
+    }
+
+    PendingUpgrades pending() {
+        return pending;
     }
 
     /// Its name in the savepoint. A job that comes with Tidewater has none.

@@ -11,6 +11,7 @@ import dev.tidewater.broker.LocalBrokers;
 import dev.tidewater.core.coordinator.cluster.ClusterRecord;
 import dev.tidewater.core.coordinator.cluster.SavepointBook;
 import dev.tidewater.core.coordinator.view.StatusView.UpgradesView;
+import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Landmark;
@@ -49,7 +50,6 @@ import dev.tidewater.state.savepoint.SavepointManifest;
 import dev.tidewater.state.savepoint.SavepointWriter;
 import dev.tidewater.state.savepoint.ShareWriter;
 import dev.tidewater.state.store.CheckpointStore;
-import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -331,24 +331,49 @@ class JobRestoreTest {
 
     /// It stops a few seconds before that time if the partitions are found soon after.
     @Test
-    @KnownBug(id = "squall-5", failsWith = "the restored job's versions")
-    void soDoesOneThatIsDueJustAfterIt() throws IOException {
+    void oneThatIsDueLaterKeepsItsTimeInEveryLane() throws IOException {
         JobRecord job = restoreBeforeUpgrade("soon", 3_000);
-        try (CheckpointStore store = CheckpointStore.attach(job.store())) {
-            assertThat(job.params().containsKey("alarms")
-                            || !store.list("versions").isEmpty())
-                    .as("the restored job's versions have the upgrade")
-                    .isTrue();
+
+        JobCode code = JobCode.load(config("soon", "List"));
+        Layout layout = new Layout(code.graph(job.params()), job.spec());
+        VersionStore store = new VersionStore(job, code, layout.graph(), job.store(), dir);
+        List<JobVersion> upgrades;
+        try (KafkaLog log = openLog()) {
+            upgrades = new StoredLedgers(log, layout).cluster().upgrades();
         }
+        assertThat(job.params()).doesNotContainKey("alarms");
+        assertThat(upgrades)
+                .extracting(JobVersion::fromMs)
+                .containsExactly(job.spec().restoredMs() + 3_000);
+        assertThat(store.newest(upgrades).params()).containsEntry("alarms", "expiring");
+        assertThat(layout.lanes())
+                .allSatisfy(
+                        lane -> assertThat(new LaneLedger(layout, lane).origin().versions())
+                                .isEqualTo(upgrades));
+    }
+
+    @Test
+    void oneThatAddsTopicsHoldsFromTheSavepointIfItIsDueJustAfterIt() throws IOException {
+        assertThat(restoreBeforeUpgrade("wider", 3_000, Map.of("compacted", "yes"))
+                        .params())
+                .containsKey("compacted");
+        JobRecord later = restoreBeforeUpgrade("later", 60_000, Map.of("compacted", "yes"));
+        assertThat(later.params()).doesNotContainKey("compacted");
+        assertThat(later.spec().beginning().upgrades()).isEmpty();
     }
 
     private static JobRecord restoreBeforeUpgrade(String name, long beforeMs) throws IOException {
+        return restoreBeforeUpgrade(name, beforeMs, Map.of("alarms", "expiring"));
+    }
+
+    private static JobRecord restoreBeforeUpgrade(String name, long beforeMs, Map<String, String> params)
+            throws IOException {
         Config config = config(name, "List");
         JobRecord job = JobCreation.ensure(config, _ -> {});
         JobCode code = JobCode.load(config);
         long timeMs = Math.max(TIME_MS, job.spec().startMs() + 2);
         String id = new VersionStore(job, code, code.graph(job.params()), job.store(), dir)
-                .draft(new UpgradesView(List.of(), 0, 0), null, Map.of("alarms", "expiring"), Consent.NONE, timeMs)
+                .draft(new UpgradesView(List.of(), 0, 0), null, params, Consent.NONE, timeMs)
                 .store();
         String url = save(config, job, name + "-last", 0L, 0, List.of(new JobVersion(2, id, timeMs + beforeMs)));
 

@@ -30,7 +30,8 @@ final class ExchangeControls {
         this.partition = scope.layout().stage(lane.stage()).partition(lane.index());
         this.rollbacks = scope.rollbacksOf(lane);
         this.points = new PointTimes(rollbacks);
-        this.version = scope.firstVersion(lane).map(JobVersion::number).orElse(0);
+        this.version =
+                scope.firstVersions(lane).stream().mapToInt(JobVersion::number).reduce(0, Math::max);
         this.marks = new Marks(scope.layout(), lane);
     }
 

@@ -94,7 +94,7 @@ final class InputLaneCheck {
             reference.awaitStrays(scope.layout().spec().trialEvents());
         }
         splice = new Splice(scope.layout(), lane);
-        scope.firstVersion(lane).ifPresent(this::upgrade);
+        scope.firstVersions(lane).forEach(this::upgrade);
         Resizing resizing = scope.layout().resizingOf(stage);
         if (resizing != null) {
             isBeforeSplice = true;

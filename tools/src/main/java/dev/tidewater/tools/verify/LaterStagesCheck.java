@@ -124,7 +124,7 @@ final class LaterStagesCheck {
     private void takeControls(LaneId lane, TenureCheck tenures) {
         ExchangeControls read = requireNonNull(controls.get(lane));
         tenures.excuseSince(read.points());
-        scope.firstVersion(lane).ifPresent(version -> upgrade(lane, version));
+        scope.firstVersions(lane).forEach(version -> upgrade(lane, version));
         for (ExchangeControls.Placed placed : read.found()) {
             if (placed.control() instanceof Control.Handoff handoff) {
                 tenures.onHandoff(handoff, placed.untouchedMs());

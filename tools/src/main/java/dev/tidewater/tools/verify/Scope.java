@@ -71,9 +71,9 @@ record Scope(
         return logs instanceof SplicedLogs spliced ? spliced.lastCopied(lane, from.index()) : -1;
     }
 
-    /// The version with which a resized job's lane began, unless that is the first.
-    Optional<JobVersion> firstVersion(LaneId lane) {
-        return new LaneLedger(layout, lane).origin().versions().stream().findAny();
+    /// The later versions that a resized or restored job's lane has had from its start.
+    List<JobVersion> firstVersions(LaneId lane) {
+        return new LaneLedger(layout, lane).origin().versions();
     }
 
     /// Where the check stops in a partition, or [Long#MAX_VALUE] while that is not known.

@@ -74,6 +74,7 @@ public final class ClusterState {
     ClusterState(JobSpec spec) {
         format = spec.format();
         savepoints = SavepointBook.EMPTY.scheduled(spec.beginning().schedule());
+        upgrades.addAll(spec.beginning().upgrades());
         Resizing resized = spec.resizing();
         if (resized != null) {
             format = Math.max(format, resized.format());
