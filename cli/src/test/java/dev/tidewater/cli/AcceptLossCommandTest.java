@@ -38,6 +38,7 @@ class AcceptLossCommandTest {
                 List.of(new Partition("between", 2)),
                 List.of(new Outcome.Unreplaced("sums", 1_000, 2_000)),
                 null,
+                null,
                 null);
 
         assertThat(AcceptLossCommand.account(outcome))
@@ -69,6 +70,7 @@ class AcceptLossCommandTest {
                 List.of(),
                 List.of(),
                 List.of(),
+                null,
                 null,
                 null);
         return new Loss("in", 0, 1, atMs, atMs, "lost", outcome);

@@ -322,7 +322,8 @@ final class ResizeLossScene implements AutoCloseable {
                 joined(all, Outcome::givenUp),
                 joined(all, Outcome::unreplaced),
                 null,
-                all.getLast().formerSizes());
+                all.getLast().formerSizes(),
+                null);
     }
 
     private static <T> List<T> joined(List<Outcome> outcomes, Function<Outcome, List<T>> part) {

@@ -14,7 +14,8 @@ import java.util.Map;
 /// A shared table, as one version of a job declares it.
 public final class DeclaredTable<K, V> extends ComputedView<Map<K, V>> implements SharedTable<K, V> {
     /// Changes take effect at multiples of this, which bounds how often views are computed.
-    private static final long STEP_MS = 1_000;
+    /// A table changes only at multiples of this.
+    public static final long STEP_MS = 1_000;
 
     private static final Duration LEAST_DELAY = Duration.ofSeconds(2);
     private static final Duration MOST_DELAY = Duration.ofHours(1);

@@ -118,9 +118,9 @@ final class BridgeClock {
         }
         if (isChange(record, stamps) && record.isStampedByBroker()) {
             return appendOrder.dateChange(
-                    partition, unleaptMs(record.timestampMs()), stampOf(record, stamps), presentMs);
+                    partition, unleaptMs(partition, record), stampOf(partition, record, stamps), presentMs);
         }
-        long copyMs = timeOf(stampOf(record, stamps));
+        long copyMs = timeOf(stampOf(partition, record, stamps));
         if (!sorts()) {
             advanceTo(copyMs);
         }
@@ -132,20 +132,14 @@ final class BridgeClock {
         return isTable && sorts() && record.offset() >= stamps.loadedBefore();
     }
 
-    long stampOf(LogRecord record, TableStamps stamps) {
-        return stamps.of(record.offset(), unleaptMs(record.timestampMs()), delayMs);
+    long stampOf(int partition, LogRecord record, TableStamps stamps) {
+        return stamps.of(record.offset(), unleaptMs(partition, record), delayMs);
     }
 
-    /// While a table is copied again after time was set back, the changes from the leap count as of its start. They
-    /// thus follow the input from before it, and precede its own.
-    private long unleaptMs(long stampMs) {
-        return setBack != null
-                        && isTable
-                        && timeMs < setBack.timeMs()
-                        && setBack.jump() instanceof Rollback.Jump(long fromMs, long toMs)
-                        && stampMs > Math.max(toMs - AgreedClock.TOLERANCE_MS, presentMs + AgreedClock.TOLERANCE_MS)
-                ? fromMs + 1
-                : stampMs;
+    /// While a table is copied again after time was set back, the changes from the leap count before the leap's input.
+    private long unleaptMs(int partition, LogRecord record) {
+        Rollback.Jump jump = setBack != null && timeMs < setBack.timeMs() ? setBack.jump() : null;
+        return jump == null ? record.timestampMs() : jump.unleaptMs(partition, record.offset(), record.timestampMs());
     }
 
     /// For a copy that is to wait for this time.

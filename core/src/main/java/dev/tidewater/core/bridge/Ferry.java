@@ -349,7 +349,7 @@ public final class Ferry implements AutoCloseable {
                     sliceItems,
                     wasUnwatched,
                     decompressed,
-                    record -> clock.stampOf(record, stamps),
+                    record -> clock.stampOf(partition.index(), record, stamps),
                     stampMs -> arrears.onStamp(stampMs, clock.passedMs(), clock.presentMs()),
                     from -> read(partition, from, guide)));
         }

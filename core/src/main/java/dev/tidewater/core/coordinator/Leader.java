@@ -311,7 +311,7 @@ public final class Leader {
                     .tables
                     .lead(
                             context.timekeeper().clock(),
-                            Logbook.setBacksMs(context.ledger().state().acceptances()));
+                            Logbook.setBacks(context.ledger().state().acceptances()));
         }
     }
 

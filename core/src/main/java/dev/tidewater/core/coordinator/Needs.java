@@ -20,6 +20,7 @@ import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.SetBack;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.core.resize.Resizing;
@@ -246,9 +247,9 @@ public final class Needs {
                 .reduce(leastOfPoints(lane, Checkpoint::timeMs), Math::min);
     }
 
-    /// See [Logbook#setBacksMs()].
-    public List<Long> setBacksMs() {
-        return Logbook.setBacksMs(context.ledger().state().acceptances());
+    /// See [Logbook#setBacks()].
+    public List<SetBack> setBacks() {
+        return Logbook.setBacks(context.ledger().state().acceptances());
     }
 
     /// Whether a resized job has a restore point, and all of its bins have checkpoints from after its takeover.

@@ -62,13 +62,22 @@ public record Rollback(
     /// The offsets that an exchange's lane passes over.
     public record Unsent(Partition exchange, Offsets passed) {}
 
-    /// The last right stamp before a leap, and the first wrong one.
-    public record Jump(long fromMs, long toMs) {}
+    /// What a keyed table's bridge has to know of a leap.
+    ///
+    /// @param changesMs the stamp by which the leap's changes count
+    /// @param afterMs a change with a later stamp is from the leap, if it lies before its partition's end
+    /// @param ends where the table's partitions ended when time was set back
+    public record Jump(long changesMs, long afterMs, List<Long> ends) {
+        /// The stamp by which a change counts.
+        public long unleaptMs(int partition, long offset, long stampMs) {
+            return stampMs > afterMs && partition < ends.size() && offset < ends.get(partition) ? changesMs : stampMs;
+        }
+    }
 
     /// None of the lane's records before an offset came later than a time, whatever has been said of their stamps.
     ///
     /// @param earlier one from an earlier rollback that still holds, and goes first. That needs format 6.
-    /// @param jump only a bridge's lane has one, and no records of its own
+    /// @param jump only a keyed table's lane has one, and no records of its own
     public record Ceiling(
             long timeMs,
             long beforeOffset,

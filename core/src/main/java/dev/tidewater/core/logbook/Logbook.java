@@ -11,14 +11,17 @@ import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.SetBack;
 import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.core.resize.Sizes;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -437,17 +440,21 @@ public final class Logbook {
     }
 
     /// The times to which the job has been set back, in order.
-    public List<Long> setBacksMs() {
-        return setBacksMs(accepted.values());
+    public List<SetBack> setBacks() {
+        return setBacks(accepted.values());
     }
 
     /// The same, by some copy of the acceptances.
-    public static List<Long> setBacksMs(Collection<Accepted> acceptances) {
+    public static List<SetBack> setBacks(Collection<Accepted> acceptances) {
+        Set<Long> seenMs = new HashSet<>();
         return acceptances.stream()
                 .sorted(Comparator.comparingInt(Accepted::number))
-                .flatMap(each -> each.losses().stream())
-                .flatMap(found -> Stream.ofNullable(found.lost().ceilingMs()))
-                .distinct()
+                .flatMap(each -> each.losses().stream()
+                        .flatMap(found -> Stream.ofNullable(found.lost().ceilingMs()))
+                        .map(presentMs -> new SetBack(
+                                presentMs,
+                                each.outcome() == null ? null : each.outcome().reach())))
+                .filter(each -> seenMs.add(each.presentMs()))
                 .toList();
     }
 

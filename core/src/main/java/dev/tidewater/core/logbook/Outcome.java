@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.SetBack;
 import dev.tidewater.core.resize.Sizes;
 import java.time.Instant;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /// @param unreplaced output that may not fit the kept state, and stands all the same
 /// @param stopMs null unless the job goes no further than this time, since a source has gained partitions
 /// @param formerSizes null unless the job went back past a resize, and has these again
+/// @param reach null unless the job's time was set back. That needs format 6.
 public record Outcome(
         @Nullable Long pointMs,
         List<Sent> abandoned,
@@ -35,7 +37,8 @@ public record Outcome(
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<Partition> givenUp,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<Unreplaced> unreplaced,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long stopMs,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Sizes formerSizes) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Sizes formerSizes,
+        @JsonInclude(JsonInclude.Include.NON_NULL) SetBack.@Nullable Reach reach) {
     /// The `pointMs` of a job that went back to its start.
     public static final long JOBS_START = 0;
 

@@ -6,6 +6,7 @@ import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.SetBack;
 import dev.tidewater.core.model.VersionSpan;
 import dev.tidewater.core.state.StoreNotice;
 import java.util.List;
@@ -70,12 +71,41 @@ public sealed interface CoordinatorMessage {
     /// @param setBacksMs the times to which the job has been set back; null likewise
     /// @param nothingLost true if any halt is only for partitions that a source has gained. False from a leader of
     ///     an earlier release.
+    /// @param setBacks all that is known of those set-backs. Null from a leader before 0.6.0.
     record LossNotice(
             int acceptances,
             List<LaneId> halted,
             @Nullable List<Sighting> accepted,
             @Nullable List<Long> setBacksMs,
-            boolean nothingLost) {}
+            boolean nothingLost,
+            @Nullable List<SetBack> setBacks) {
+        public LossNotice(
+                int acceptances,
+                List<LaneId> halted,
+                List<Sighting> accepted,
+                List<SetBack> setBacks,
+                boolean nothingLost) {
+            this(
+                    acceptances,
+                    halted,
+                    accepted,
+                    setBacks.stream().map(SetBack::presentMs).toList(),
+                    nothingLost,
+                    setBacks);
+        }
+
+        /// The set-backs, from a leader of any release.
+        public List<SetBack> knownSetBacks() {
+            if (setBacks != null) {
+                return setBacks;
+            }
+            return setBacksMs == null
+                    ? List.of()
+                    : setBacksMs.stream()
+                            .map(timeMs -> new SetBack(timeMs, null))
+                            .toList();
+        }
+    }
 
     /// The answer to a [WorkerMessage.ClockReading].
     record AgreedTime(long wallMs, @Nullable MendedClock mended) implements CoordinatorMessage {}

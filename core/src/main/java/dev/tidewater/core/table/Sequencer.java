@@ -11,6 +11,7 @@ import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.SetBack;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +36,7 @@ public final class Sequencer {
     private final long leastCostBetweenWholes;
     private final List<TableFeed> feeds = new ArrayList<>();
     private @Nullable TableLogReader reader;
-    private List<Long> setBacksMs = List.of();
+    private List<SetBack> setBacks = List.of();
 
     /// What the feeds' drafts build on.
     private TableState basis = TableState.NONE;
@@ -58,7 +59,7 @@ public final class Sequencer {
     /// One bounded duty cycle. Returns whether it did anything.
     public boolean doWork() {
         TableBoard.Mandate mandate = board.mandate;
-        if (reader != null && (mandate == null || !mandate.setBacksMs().equals(setBacksMs))) {
+        if (reader != null && (mandate == null || !mandate.setBacks().equals(setBacks))) {
             reader.close();
             reader = null;
             closeFeeds();
@@ -69,8 +70,8 @@ public final class Sequencer {
             return false;
         }
         if (reader == null) {
-            setBacksMs = mandate.setBacksMs();
-            reader = new TableLogReader(log, layout.tableLog(), setBacksMs, Long.MAX_VALUE);
+            setBacks = mandate.setBacks();
+            reader = new TableLogReader(log, layout.tableLog(), setBacks, Long.MAX_VALUE);
             expectedEnd = 0;
         }
         try {
@@ -125,7 +126,7 @@ public final class Sequencer {
         }
         boolean worked = false;
         for (TableFeed feed : feeds) {
-            feed.onSetBack(setBacksMs.isEmpty() ? 0 : setBacksMs.getLast());
+            feed.onSetBack(setBacks.isEmpty() ? 0 : setBacks.getLast().presentMs());
             worked |= feed.advance(state.untilMs(), presentMs, spreadMs);
         }
         long untilMs =
@@ -133,7 +134,7 @@ public final class Sequencer {
         if (untilMs <= state.untilMs()) {
             return worked;
         }
-        TableUpdate.Made made = new TableUpdate.Made(presentMs, setBacksMs.size());
+        TableUpdate.Made made = new TableUpdate.Made(presentMs, setBacks.size());
         boolean isSummaryDue = tableLog.fold().costSinceWhole() > Math.max(state.bytes(), leastCostBetweenWholes);
         expectedEnd = tableLog.position();
         append(settle(made, untilMs));

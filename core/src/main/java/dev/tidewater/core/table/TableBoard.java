@@ -2,6 +2,7 @@ package dev.tidewater.core.table;
 
 import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.SetBack;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -23,8 +24,8 @@ public final class TableBoard {
     /// @param leaders the coordinator's own monotonic clock, since no two need start alike
     /// @param startMs the earliest time that may be the present, less that clock's
     /// @param spreadMs by how much the present may be later
-    /// @param setBacksMs see [TableFold#TableFold]
-    record Mandate(Clock leaders, long startMs, long spreadMs, List<Long> setBacksMs) {
+    /// @param setBacks see [TableFold#TableFold]
+    record Mandate(Clock leaders, long startMs, long spreadMs, List<SetBack> setBacks) {
         long presentMs() {
             return startMs + leaders.nowMs();
         }
@@ -42,9 +43,9 @@ public final class TableBoard {
     /// With when they were last heard of. Only the coordinator uses it.
     private final Map<String, Long> flaws = new TreeMap<>();
 
-    public void lead(AgreedClock clock, List<Long> setBacksMs) {
+    public void lead(AgreedClock clock, List<SetBack> setBacks) {
         LongSummaryStatistics spanMs = clock.spanMs();
-        mandate = new Mandate(clock, spanMs.getMin() - clock.nowMs(), spanMs.getMax() - spanMs.getMin(), setBacksMs);
+        mandate = new Mandate(clock, spanMs.getMin() - clock.nowMs(), spanMs.getMax() - spanMs.getMin(), setBacks);
     }
 
     /// What a table lacks, if it waits for the operator.

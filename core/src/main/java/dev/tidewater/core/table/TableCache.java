@@ -6,6 +6,7 @@ import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.TrimmedException;
+import dev.tidewater.core.model.SetBack;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -40,7 +41,7 @@ public final class TableCache implements AutoCloseable {
     private final SequencedMap<TableVersion, Long> held = new LinkedHashMap<>();
 
     private Consumer<Runnable> background = Runnable::run;
-    private @Nullable List<Long> setBacksMs;
+    private @Nullable List<SetBack> setBacks;
     private List<TableView<?>> viewsInUse = List.of();
 
     /// A time that no span will bring, or -1.
@@ -71,8 +72,8 @@ public final class TableCache implements AutoCloseable {
     }
 
     /// See [TableFold#TableFold]. It reads nothing until it has been told.
-    public void heedSetBacks(List<Long> timesMs) {
-        setBacksMs = timesMs;
+    public void heedSetBacks(List<SetBack> all) {
+        setBacks = all;
     }
 
     /// The tables of a time, or null if the caller has to ask again later. It may be called from job code.
@@ -120,8 +121,8 @@ public final class TableCache implements AutoCloseable {
     /// Does a bounded amount of reading, and returns whether it got anywhere.
     public boolean doWork(long nowMs, long presentMs) {
         boolean worked = false;
-        if (missedMs >= 0 && setBacksMs != null) {
-            spans.add(new TableSpan(new TableLogReader(log, partition, setBacksMs, missedMs), missedMs, spanBytes));
+        if (missedMs >= 0 && setBacks != null) {
+            spans.add(new TableSpan(new TableLogReader(log, partition, setBacks, missedMs), missedMs, spanBytes));
             missedMs = -1;
         }
         for (int i = spans.size() - 1; i >= 0; i--) {

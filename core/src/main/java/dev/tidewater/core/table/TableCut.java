@@ -2,6 +2,7 @@ package dev.tidewater.core.table;
 
 import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.SetBack;
 import java.util.List;
 import java.util.Optional;
 
@@ -11,9 +12,9 @@ public final class TableCut {
     private final TableFold fold;
 
     /// Takes the times to which the job has been set back, in order.
-    public TableCut(long timeMs, List<Long> setBacksMs) {
+    public TableCut(long timeMs, List<SetBack> setBacks) {
         this.timeMs = timeMs;
-        this.fold = new TableFold(setBacksMs);
+        this.fold = new TableFold(setBacks);
     }
 
     /// Takes the log's next record.

@@ -198,7 +198,7 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
             overtakers.add(new Overtakers(table, partitions.getLast()));
         }
         for (PartitionFeed partition : partitions) {
-            partition.setAtLeap(dueMs < setBackMs);
+            partition.setAtLeap(dueMs <= setBackMs);
             partition.review(presentMs + spreadMs);
         }
         int count = 0;

@@ -2,8 +2,8 @@ package dev.tidewater.core.table;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.table.TableHistory;
-import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.SetBack;
 import dev.tidewater.core.wire.ByteReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,7 @@ public final class TableFold {
     /// What reading a record costs, as the bytes that could be read in that time.
     static final int RECORD_COST = 1 << 10;
 
-    private final List<Long> setBacksMs;
+    private final List<SetBack> setBacks;
     private final ByteWriter parts = new ByteWriter();
 
     /// The offsets of the first and the next part of the update in hand.
@@ -25,30 +25,63 @@ public final class TableFold {
     private long nextPart = -1;
     private TableState state = TableState.NONE;
     private long fromMs;
-    private long madeMs;
+    private TableUpdate.@Nullable Head last;
     private long wholeOffset = -1;
     private long costSinceWhole;
 
     /// Takes the times to which the job has been set back, in order.
-    public TableFold(List<Long> setBacksMs) {
-        this.setBacksMs = setBacksMs;
+    public TableFold(List<SetBack> setBacks) {
+        this.setBacks = setBacks;
     }
 
     /// Takes the next record, and returns whether that has completed an update which counts.
     public boolean accept(long offset, Slice value) {
         costSinceWhole += RECORD_COST + value.length();
         TableUpdate update = assemble(offset, value);
-        if (update == null || hasLeapt(update.head.made()) || !update.follows(state)) {
-            return false;
+        return update != null && take(update);
+    }
+
+    private boolean take(TableUpdate update) {
+        TableUpdate.Head head = update.head;
+        switch (Placing.of(head, setBacks)) {
+            case Placing.Span span
+            when head.whole() ? span.untilMs() >= state.untilMs() : isNext(head) -> {
+                fromMs = Math.max(span.fromMs(), state.untilMs());
+                state = update.applyTo(state).cutAt(span.untilMs());
+                if (head.whole()) {
+                    wholeOffset = firstPart;
+                    costSinceWhole = 0;
+                }
+            }
+            case Placing.Unsettled _
+            when head.whole() ? isNoEarlier(head) : isNext(head) -> {
+                fromMs = state.untilMs();
+                state = update.applyTo(state).cutAt(fromMs);
+            }
+            case Placing.Span _, Placing.Unsettled _, Placing.Dropped _ -> {
+                return false;
+            }
         }
-        fromMs = Math.max(update.head.fromMs(), state.untilMs());
-        madeMs = update.head.made().atMs();
-        state = update.applyTo(state);
-        if (update.head.whole()) {
-            wholeOffset = firstPart;
-            costSinceWhole = 0;
-        }
+        last = head;
         return true;
+    }
+
+    /// After a hole in the log it is not, and only a whole update counts.
+    private boolean isNext(TableUpdate.Head head) {
+        return head.fromMs() == (last != null && isAlike(head, last) ? last.untilMs() : state.untilMs());
+    }
+
+    /// One that has no time of its own cannot begin a fold.
+    private boolean isNoEarlier(TableUpdate.Head head) {
+        return last != null
+                && (isAlike(head, last)
+                        ? head.untilMs() >= last.untilMs()
+                        : head.made().setBacks() > last.made().setBacks());
+    }
+
+    /// Whether no set-back came between them.
+    private static boolean isAlike(TableUpdate.Head one, TableUpdate.Head other) {
+        return one.made().setBacks() == other.made().setBacks();
     }
 
     private @Nullable TableUpdate assemble(long offset, Slice value) {
@@ -84,13 +117,6 @@ public final class TableFold {
         return update;
     }
 
-    /// Whether it was made by a clock that an operator has since declared wrong.
-    private boolean hasLeapt(TableUpdate.Made made) {
-        return setBacksMs.stream()
-                .skip(made.setBacks())
-                .anyMatch(presentMs -> made.atMs() > presentMs + AgreedClock.TOLERANCE_MS);
-    }
-
     public TableState state() {
         return state;
     }
@@ -102,7 +128,7 @@ public final class TableFold {
 
     /// When the last update was made.
     long madeMs() {
-        return madeMs;
+        return last == null ? 0 : last.made().atMs();
     }
 
     /// Where the last whole update begins, or -1. No time from that update's on needs an earlier record.

@@ -8,6 +8,7 @@ import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.TrimmedException;
+import dev.tidewater.core.model.SetBack;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,7 @@ final class TableLogReader implements AutoCloseable {
 
     private final Log log;
     private final Partition partition;
-    private final List<Long> setBacksMs;
+    private final List<SetBack> setBacks;
     private final long wantedMs;
     private final EndQuery end;
     private TableFold fold;
@@ -32,13 +33,13 @@ final class TableLogReader implements AutoCloseable {
     private long from;
     private boolean hasFound;
 
-    TableLogReader(Log log, Partition partition, List<Long> setBacksMs, long wantedMs) {
+    TableLogReader(Log log, Partition partition, List<SetBack> setBacks, long wantedMs) {
         this.log = log;
         this.partition = partition;
-        this.setBacksMs = setBacksMs;
+        this.setBacks = setBacks;
         this.wantedMs = wantedMs;
         this.end = new EndQuery(log, partition);
-        this.fold = new TableFold(setBacksMs);
+        this.fold = new TableFold(setBacks);
     }
 
     /// Reads a bounded amount, and returns whether it got anywhere.
@@ -86,7 +87,7 @@ final class TableLogReader implements AutoCloseable {
     private void beginAt(long offset) {
         close();
         from = Math.max(lowest, offset);
-        fold = new TableFold(setBacksMs);
+        fold = new TableFold(setBacks);
         reader = log.read(partition, from, Log.Isolation.REPLICATED);
     }
 

@@ -116,11 +116,6 @@ public final class TableUpdate {
         return (int) crc.getValue();
     }
 
-    /// After a hole in the log, only a whole update does.
-    boolean follows(TableState state) {
-        return head.whole ? head.untilMs >= state.untilMs() : head.fromMs == state.untilMs();
-    }
-
     public TableState applyTo(TableState before) {
         TableState base = head.whole ? TableState.NONE : before;
         Map<String, Rows> rows = new TreeMap<>(base.rows());

@@ -49,7 +49,7 @@ final class LoneWorker {
         long term = LedgerRecord.NO_TERM;
         Queue<CoordinatorMessage> messages = new ArrayDeque<>();
         CoordinatorMessage.LossNotice losses = new CoordinatorMessage.LossNotice(
-                logbook.acceptances(), List.of(), logbook.givenUp(), logbook.setBacksMs(), false);
+                logbook.acceptances(), List.of(), logbook.givenUp(), logbook.setBacks(), false);
         messages.add(
                 new CoordinatorMessage.Directions(term, List.of(lane), false, 0, 0, 0, losses, null, null, null, null));
         // No leader will tell the time, and stamps in doubt would wait for one.

@@ -328,7 +328,7 @@ public final class Worker implements AutoCloseable {
             return;
         }
         if (directions.losses() != null) {
-            tables.cache.heedSetBacks(requireNonNullElse(directions.losses().setBacksMs(), List.of()));
+            tables.cache.heedSetBacks(directions.losses().knownSetBacks());
         }
         if (directions.term() > term) {
             term = directions.term();

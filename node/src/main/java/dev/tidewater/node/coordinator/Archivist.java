@@ -95,7 +95,7 @@ final class Archivist implements Runnable {
                             topics,
                             cluster.layout(),
                             versions,
-                            loop.view(leader -> leader.needs().setBacksMs()),
+                            loop.view(leader -> leader.needs().setBacks()),
                             loop.view(leader -> leader.savepoints().view()).schedule())
                     .put(writer, seal.job(), seal.landmarks());
         }

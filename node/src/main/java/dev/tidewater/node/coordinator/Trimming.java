@@ -119,7 +119,7 @@ final class Trimming {
                     .neededFrom(
                             loop.view(leader -> leader.needs().tablesFromMs()),
                             expired.getOrDefault(tableLog, 0L),
-                            loop.view(leader -> leader.needs().setBacksMs()));
+                            loop.view(leader -> leader.needs().setBacks()));
             trimmer.trim(Map.of(tableLog, needed));
         }
     }

@@ -2,6 +2,7 @@ package dev.tidewater.node.job;
 
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.SetBack;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.core.savepoint.SavepointSchedule;
 import dev.tidewater.kafka.Topics;
@@ -12,19 +13,19 @@ import org.jspecify.annotations.Nullable;
 
 /// Makes a job's savepoint whole, whether it is live, final or offline.
 ///
-/// @param setBacksMs see [dev.tidewater.core.logbook.Logbook#setBacksMs]
+/// @param setBacks see [dev.tidewater.core.logbook.Logbook#setBacks]
 public record SavepointSeal(
         Topics topics,
         Layout layout,
         VersionStore versions,
-        List<Long> setBacksMs,
+        List<SetBack> setBacks,
         @Nullable SavepointSchedule schedule) {
     /// Adds the job's record, code and shared tables to the state that has been written, and then the manifest.
     ///
     /// @param landmarks from a [dev.tidewater.core.savepoint.LandmarkSurvey]
     public void put(SavepointWriter writer, SavedJob saved, List<Sighting> landmarks) throws IOException {
         writer.seal(new SharedTables(topics, layout)
-                .addTo(writer, versions.copyTo(writer, saved), setBacksMs)
+                .addTo(writer, versions.copyTo(writer, saved), setBacks)
                 .with(landmarks)
                 .scheduled(schedule));
     }

@@ -3,6 +3,7 @@ package dev.tidewater.node.job;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.SetBack;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.core.table.TableCut;
 import dev.tidewater.core.table.TableFold;
@@ -35,8 +36,8 @@ public final class SharedTables {
     }
 
     /// An offset of the table log, no later than `most`, before which no time from `fromMs` on needs a record.
-    public long neededFrom(long fromMs, long most, List<Long> setBacksMs) {
-        TableFold fold = new TableFold(setBacksMs);
+    public long neededFrom(long fromMs, long most, List<SetBack> setBacks) {
+        TableFold fold = new TableFold(setBacks);
         long[] needed = {0};
         read(record -> {
             if (fold.accept(record.offset(), record.value()) && fold.fromMs() <= fromMs) {
@@ -49,9 +50,9 @@ public final class SharedTables {
 
     /// The tables as they were just before a time, in the form that a savepoint holds.
     /// A job that is down settles no more, and the restored one goes on from where it had got.
-    private byte[] savedAt(SavedJob saved, List<Long> setBacksMs) {
+    private byte[] savedAt(SavedJob saved, List<SetBack> setBacks) {
         if (saved.wasOffline()) {
-            TableFold all = new TableFold(setBacksMs);
+            TableFold all = new TableFold(setBacks);
             read(record -> {
                 var _ = all.accept(record.offset(), record.value());
                 return true;
@@ -62,7 +63,7 @@ public final class SharedTables {
                 return leapt.get().encode();
             }
         }
-        TableCut cut = new TableCut(saved.timeMs(), setBacksMs);
+        TableCut cut = new TableCut(saved.timeMs(), setBacks);
         read(record -> cut.needsMoreAfter(record.offset(), record.value()));
         if (!cut.isSettled() && !saved.wasOffline()) {
             throw new UserError("the shared tables have not been settled up to its time; see `tidewater status`");
@@ -138,12 +139,12 @@ public final class SharedTables {
     }
 
     /// Adds the job's tables, if it has any, to a savepoint that is about to be sealed.
-    public SavepointManifest addTo(SavepointWriter savepoint, SavepointManifest manifest, List<Long> setBacksMs)
+    public SavepointManifest addTo(SavepointWriter savepoint, SavepointManifest manifest, List<SetBack> setBacks)
             throws IOException {
         if (layout.tableLogs().isEmpty()) {
             return manifest;
         }
-        byte[] content = savedAt(manifest.job(), setBacksMs);
+        byte[] content = savedAt(manifest.job(), setBacks);
         String name = VersionFiles.nameOf(content);
         savepoint.putCode(name, content);
         Map<String, String> ids = new TreeMap<>();

@@ -99,7 +99,7 @@ public final class OfflineSavepoint {
                             topics,
                             layout,
                             versions,
-                            logbook.setBacksMs(),
+                            logbook.setBacks(),
                             stored.cluster().savepoints().schedule())
                     .put(writer, saved, found.landmarks());
             return saved;

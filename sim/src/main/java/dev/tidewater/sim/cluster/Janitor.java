@@ -79,7 +79,7 @@ public final class Janitor {
     }
 
     private static void trimTables(SimPartition tableLog, Needs needs) {
-        TableFold fold = new TableFold(needs.setBacksMs());
+        TableFold fold = new TableFold(needs.setBacks());
         long fromMs = needs.tablesFromMs();
         for (Stored record : tableLog.recordsFrom(tableLog.start())) {
             if (fold.accept(record.offset(), Slice.of(record.payload().value()))) {

@@ -149,7 +149,7 @@ record Replacement(Deployment job, Dice dice) {
     }
 
     private void copyTables(SimPartition from, SimPartition to, long timeMs) {
-        TableCut cut = new TableCut(timeMs, job.logbook().setBacksMs());
+        TableCut cut = new TableCut(timeMs, job.logbook().setBacks());
         for (Stored record : from.records()) {
             if (!cut.needsMoreAfter(record.offset(), Slice.of(record.payload().value()))) {
                 break;

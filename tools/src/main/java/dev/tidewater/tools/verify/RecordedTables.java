@@ -26,7 +26,7 @@ final class RecordedTables implements AutoCloseable {
 
     RecordedTables(Scope scope) {
         this.scope = scope;
-        this.fold = new TableFold(Logbook.setBacksMs(scope.accepted()));
+        this.fold = new TableFold(Logbook.setBacks(scope.accepted()));
     }
 
     synchronized TableVersion at(long timeMs) {

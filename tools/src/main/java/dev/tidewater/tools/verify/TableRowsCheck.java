@@ -108,7 +108,7 @@ final class TableRowsCheck implements AutoCloseable {
     private void readTableLog(ObjLongConsumer<TableState> visitor) {
         Partition log = scope.layout().tableLog();
         long end = requireNonNull(scope.logs().ends(List.of(log)).get(log));
-        TableFold fold = new TableFold(Logbook.setBacksMs(scope.accepted()));
+        TableFold fold = new TableFold(Logbook.setBacks(scope.accepted()));
         Patience patience = new Patience(scope.patience());
         try (Logs.Cursor updates = new BridgedCursor(from -> scope.logs().open(log, from), 0)) {
             while (updates.position() < end && !hasEnded) {

@@ -185,6 +185,7 @@ class AfterLossTest {
                         List.of(),
                         List.of(),
                         null,
+                        null,
                         null));
     }
 

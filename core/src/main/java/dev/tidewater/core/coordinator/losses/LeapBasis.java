@@ -3,10 +3,13 @@ package dev.tidewater.core.coordinator.losses;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.coordinator.lanes.Lane;
+import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.logbook.RestorePoint;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 
@@ -15,13 +18,17 @@ final class LeapBasis {
     private LeapBasis() {}
 
     /// Takes the newest point from before every leap. A job that leapt under an earlier release has none, but may still
-    /// have all of its input.
+    /// have all of its input. A point from about the leap's end comes last, since the tables' changes have to count
+    /// before that end.
     ///
     /// @throws CompletionException if it has neither
     static PointBasis choose(List<RestorePoint> newestFirst, List<Lane> lanes, Damage damage, Remains remains) {
+        Optional<LeapTrace> trace = LeapTrace.find(damage, remains);
         List<RestorePoint> candidates = Stream.concat(
                         newestFirst.stream().filter(point -> precedesLeaps(point, damage)),
                         JobStart.asPoint(damage.layout(), lanes).stream())
+                .sorted(Comparator.comparing(
+                        point -> trace.isPresent() && !trace.get().spares(Math.max(point.takenMs(), latestMs(point)))))
                 .toList();
         try {
             return PointBasis.choose(candidates, damage, remains);
@@ -40,13 +47,15 @@ final class LeapBasis {
         return damage.leaps()
                 .mapToLong(leap -> requireNonNull(leap.ceilingMs()))
                 .distinct()
-                .allMatch(presentMs -> isNoLaterThan(point, presentMs));
+                .allMatch(presentMs -> latestMs(point) <= presentMs + AgreedClock.TOLERANCE_MS);
     }
 
-    private static boolean isNoLaterThan(RestorePoint point, long presentMs) {
+    private static long latestMs(RestorePoint point) {
         return point.footings().stream()
                 .flatMap(List::stream)
                 .flatMap(Footing::checkpoints)
-                .allMatch(each -> each.latestMs() <= presentMs + AgreedClock.TOLERANCE_MS);
+                .mapToLong(Checkpoint::latestMs)
+                .max()
+                .orElse(0);
     }
 }

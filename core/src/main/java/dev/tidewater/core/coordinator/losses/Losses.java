@@ -179,7 +179,7 @@ public final class Losses {
                                 .filter(read::contains)
                                 .toList(),
                         lookout.logbook().givenUp(),
-                        lookout.logbook().setBacksMs(),
+                        lookout.logbook().setBacks(),
                         lookout.hasLostNothing());
     }
 

@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.losses;
 
+import dev.tidewater.api.graph.Bridging;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Footing;
@@ -18,6 +19,7 @@ import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.SetBack;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.resize.Sizes;
 import java.util.ArrayList;
@@ -209,8 +211,13 @@ final class Resumption {
         Stage stage = damage.layout().stage(lane.id().stage());
         Partition input = stage.partition(lane.id().index());
         if (stage.kind() == Stage.Kind.BRIDGE) {
-            Rollback.Jump jump = jump();
-            return jump != null ? new Rollback.Ceiling(presentMs, 0, null, jump) : null;
+            Bridging bridging = Bridging.of(damage.layout().graph(), stage.topic());
+            return bridging.isTable()
+                    ? LeapTrace.find(damage, remains)
+                            .map(trace -> trace.jumpOf(stage, bridging.delayMs(), remains))
+                            .map(jump -> new Rollback.Ceiling(presentMs, 0, null, jump))
+                            .orElse(null)
+                    : null;
         }
         Rollback.Ceiling last = lane.ledger().format() >= Formats.SIXTH
                 ? present.before(number).rewinds().lastCeiling()
@@ -229,18 +236,15 @@ final class Resumption {
                         presentMs + Log.SKEW_MS, Math.min(last.beforeOffset(), remains.end(input)), kept, null);
     }
 
-    /// Null unless some lane shows both sides of a leap.
-    private Rollback.@Nullable Jump jump() {
-        return damage.leaps()
-                .filter(leap ->
-                        leap.landmark().offset() > 0 && leap.landmark().offset() < remains.end(leap.partition()))
-                .map(leap -> new Rollback.Jump(
-                        remains.stampMs(leap.partition(), leap.landmark().offset() - 1),
-                        remains.stampMs(leap.partition(), leap.landmark().offset())))
-                .filter(each -> each.fromMs() <= presentMs && each.toMs() > presentMs)
-                .reduce((one, other) ->
-                        new Rollback.Jump(Math.max(one.fromMs(), other.fromMs()), Math.min(one.toMs(), other.toMs())))
-                .orElse(null);
+    /// Null unless this is the command that sets time back, and every node can go by it.
+    private SetBack.@Nullable Reach reach() {
+        return recovery instanceof Recovery.SetBack word
+                        && starts.stream()
+                                .allMatch(start -> start.lane().ledger().format() >= Formats.SIXTH)
+                ? LeapTrace.find(damage, remains)
+                        .map(trace -> trace.reachTo(word.reachedMs()))
+                        .orElse(null)
+                : null;
     }
 
     /// Whether the ledgers' cuts and marks still say what has been sent, except those of bins that have diverged.
@@ -370,6 +374,7 @@ final class Resumption {
                 damage.stops() ? damage.stopMs() : null,
                 undone != null && undone.number() == number
                         ? Sizes.of(damage.layout().spec())
-                        : null);
+                        : null,
+                reach());
     }
 }

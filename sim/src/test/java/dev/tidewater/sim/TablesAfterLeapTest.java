@@ -1,0 +1,158 @@
+package dev.tidewater.sim;
+
+import static dev.tidewater.sim.world.Scheduler.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codec;
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.Params;
+import dev.tidewater.api.TableTime;
+import dev.tidewater.core.log.AgreedClock;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.sim.cluster.Cluster;
+import dev.tidewater.sim.cluster.Node;
+import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.cluster.World;
+import dev.tidewater.sim.log.SimPartition;
+import dev.tidewater.sim.log.Stored;
+import dev.tidewater.sim.world.Dice;
+import dev.tidewater.sim.world.Scheduler;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/// In each second, both kinds of table get that second's number as its row. Each input
+/// is its second's number too, and is answered with the rows that it finds.
+@Tag("slow")
+class TablesAfterLeapTest {
+    private static final Codec<String> TEXT = Codecs.strings();
+    private static final int LEAP_FROM = 40;
+    private static final int MENDED_FOR = 8;
+
+    private record Looking(String name, int delay) implements Job {
+        @Override
+        public void define(Flow flow, Params params) {
+            var shared = flow.sharedTable("shared", TEXT, TEXT, Duration.ofSeconds(delay));
+            var keyed = flow.keyedTable("keyed", TEXT, TEXT, TableTime.loadedFirst());
+            var in = flow.source("in", TEXT, TEXT);
+            in.mapWith("look", shared, (second, rows) -> second + " " + rows.getOrDefault("last", "-1"))
+                    .sink("shared-out", TEXT);
+            flow.leftJoin("join", in.byKey(TEXT), keyed, (second, row) -> second + " " + (row == null ? "-1" : row))
+                    .sink("keyed-out", TEXT);
+        }
+    }
+
+    private World world;
+    private int second;
+    private final List<Integer> sent = new ArrayList<>();
+
+    /// The first two leaps are caught up with, and the third just fails to be.
+    @ParameterizedTest
+    @CsvSource({"45, 50, 1, 5", "45, 50, 1, 30", "61, 50, 1, 5", "45, 50, 27, 5", "86400, 50, 1, 5", "86400, 50, 27, 5"
+    })
+    void theLeapsInputFindsItsChangesAndOtherInputTheRowsOfItsTime(int leap, int lasts, int inputEvery, int delay) {
+        JobSpec spec =
+                new JobSpec(1, 4, 1, 2, "secret", Map.of("keyed", List.of(0L))).loading(Map.of("keyed", List.of(0L)));
+        Layout layout = new Layout(Flow.graphOf(new Looking("job", delay), Map.of()), spec);
+        world = World.of(layout, Setup.standard(2, 1), new Scheduler(null), new Dice(1));
+        var _ = List.of(topic("shared"), topic("keyed"));
+        Cluster cluster = new Cluster(world);
+        world.scheduler().runFor(3 * SECOND);
+
+        run(LEAP_FROM, inputEvery);
+        world.scheduler().stepWallClocks(leap * 1_000L);
+        run(lasts, inputEvery);
+        world.scheduler().stepWallClocks(-leap * 1_000L);
+        send("in", second);
+        run(MENDED_FOR, Integer.MAX_VALUE);
+        int command = second;
+        var accepted =
+                requireNonNull(cluster.leader()).setTimeBack(world.scheduler().wallMs(), firstAhead(), Set.of());
+        run(2 * delay + 20, 1);
+        world.scheduler().runFor(10 * SECOND);
+
+        assertThat(accepted).isCompleted();
+        Map<String, Integer> delays = Map.of("shared-out", delay, "keyed-out", 1);
+        delays.forEach((sink, lag) -> {
+            Map<Integer, List<Integer>> rows = rowsIn(sink);
+            assertThat(rows.keySet()).containsExactlyInAnyOrderElementsOf(Set.copyOf(sent));
+            rows.forEach((input, answers) -> {
+                var standing = assertThat(answers.getLast()).as("the row of input %d in %s", input, sink);
+                if (input < LEAP_FROM) {
+                    standing.isEqualTo(answers.getFirst());
+                } else if (input <= LEAP_FROM + lasts) {
+                    standing.isGreaterThanOrEqualTo(input - lag);
+                } else if (input > command + lag) {
+                    standing.isBetween(input - lag - 1, input - lag);
+                } else {
+                    standing.isBetween(input - lag - 1, Math.max(command, input - lag));
+                }
+            });
+        });
+        cluster.nodes().forEach(Node::kill);
+    }
+
+    private void run(int seconds, int inputEvery) {
+        for (int until = second + seconds; second < until; second++) {
+            send("shared", second);
+            send("keyed", second);
+            if (second % inputEvery == 0) {
+                send("in", second);
+            }
+            world.scheduler().runFor(SECOND);
+        }
+    }
+
+    private void send(String topic, int number) {
+        if (topic.equals("in")) {
+            sent.add(number);
+        }
+        byte[] value = Integer.toString(number).getBytes(UTF_8);
+        topic(topic).produce(new Stored.Payload("last".getBytes(UTF_8), value, Map.of()));
+    }
+
+    /// As the command finds them.
+    private Map<LaneId, Long> firstAhead() {
+        long futureMs = world.scheduler().wallMs() + AgreedClock.TOLERANCE_MS;
+        Map<LaneId, Long> offsets = new HashMap<>();
+        for (LaneId lane : world.layout().lanes()) {
+            if (world.layout().stage(lane.stage()).kind() == Stage.Kind.SOURCE) {
+                world.input(lane).records().stream()
+                        .filter(record -> record.timestampMs() >= futureMs)
+                        .findFirst()
+                        .ifPresent(first -> offsets.put(lane, first.offset()));
+            }
+        }
+        return offsets;
+    }
+
+    /// For each input, the rows of its answers in order.
+    private Map<Integer, List<Integer>> rowsIn(String sink) {
+        Map<Integer, List<Integer>> rows = new TreeMap<>();
+        for (Stored record : topic(sink).records()) {
+            String[] words = new String(requireNonNull(record.payload().value()), UTF_8).split(" ", 2);
+            rows.computeIfAbsent(Integer.valueOf(words[0]), _ -> new ArrayList<>())
+                    .add(Integer.valueOf(words[1]));
+        }
+        return rows;
+    }
+
+    private SimPartition topic(String name) {
+        return world.brokers().partition(new Partition(name, 0));
+    }
+}
