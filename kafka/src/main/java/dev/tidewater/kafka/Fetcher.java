@@ -1,5 +1,8 @@
 package dev.tidewater.kafka;
 
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Set;
 import static dev.tidewater.kafka.LoopTime.MS;
 
 import dev.tidewater.core.log.Hole;
@@ -53,7 +56,9 @@ final class Fetcher {
     private final List<KafkaReader> ready = new ArrayList<>();
     private final List<KafkaReader> due = new ArrayList<>();
     private List<Sighting> losses = List.of();
-    private List<Hole> holes = List.of();
+    private final Set<Hole> knownHoles = new HashSet<>();
+    private final List<Hole> holes = new ArrayList<>();
+    private final List<Hole> shownHoles = Collections.unmodifiableList(holes);
     private int gaps;
 
     Fetcher(KafkaConfig config, Network network, Routes routes, OffsetQueries offsets) {
@@ -287,12 +292,12 @@ final class Fetcher {
 
     void onHoles(List<Hole> met) {
         if (!met.isEmpty()) {
-            holes = Stream.concat(holes.stream(), met.stream()).distinct().toList();
+            met.stream().filter(knownHoles::add).forEach(holes::add);
         }
     }
 
     List<Hole> holes() {
-        return holes;
+        return shownHoles;
     }
 
     List<Sighting> losses() {

@@ -1,5 +1,6 @@
 package dev.tidewater.sim;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.ledger.LaneLedger;
@@ -62,6 +63,25 @@ class HoleTest {
         scene.acceptLosses();
         restartAndSend();
         assertThat(scene.output()).containsExactly("first 1", "lost 2", "last 3", "last 2", "new 3");
+    }
+
+    @Test
+    void aHoleInTheInputOverTheOffsetOfAnAcceptedLossIsReported() {
+        long end = scene.source.end();
+        IntStream.range(0, 500).forEach(_ -> scene.send("key", "lost"));
+        scene.pass(4);
+        scene.world.brokers().goBack(scene.source, end);
+        scene.pass(10);
+        scene.acceptLosses();
+        long accepted = scene.leader().losses().getFirst().offset();
+        scene.cluster.nodes().forEach(Node::kill);
+        assertThat(scene.source.end()).isLessThan(accepted);
+        IntStream.range(0, 1_000).forEach(_ -> scene.send("key", "new"));
+        scene.pass(4);
+        scene.source.loseBetween(accepted, accepted + 1);
+        start();
+
+        assertThat(scene.problems()).anyMatch(problem -> problem.startsWith("in-0 has lost records"));
     }
 
     @Test

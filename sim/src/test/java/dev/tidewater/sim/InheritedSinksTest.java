@@ -1,5 +1,6 @@
 package dev.tidewater.sim;
 
+import dev.tidewater.core.logbook.Loss;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -87,9 +88,34 @@ class InheritedSinksTest {
     }
 
     @Test
-    @KnownBug(id = "J-2", failsWith = "the hole is reported")
     void aHoleInTheOutputFromBeforeAResizeIsReported() {
         loseTheFirstOfTwoAnswers("out", this::resize);
+    }
+
+    @Test
+    void aRestoredJobPassesTheHolesThatItFindsAndReportsLaterOnes() throws IOException {
+        SimPartition out = partitionOf("out");
+        scene.pass(15);
+        long from = out.end();
+        List.of("a", "b", "c", "d").forEach(key -> send(key, "former"));
+        Savepoint savepoint = stopAtSavepoint(() -> {});
+        out.loseBetween(from, from + 1);
+        restore(savepoint, 1);
+        scene.pass(70);
+        assertThat(leader().losses()).isEmpty();
+
+        out.loseBetween(from + 2, from + 3);
+        scene.pass(70);
+        assertThat(leader().losses()).extracting(Loss::offset).containsExactly(from + 2);
+    }
+
+    @Test
+    void aResizedJobPassesTheHolesThatWereAccepted() {
+        loseTheFirstOfTwoAnswers("out", () -> {});
+        scene.acceptLosses();
+        resize();
+        scene.pass(70);
+        assertThat(leader().losses()).hasSize(1);
     }
 
     private void loseTheFirstOfTwoAnswers(String sink, Runnable before) {

@@ -1,5 +1,11 @@
 package dev.tidewater.sim;
 
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.logbook.Loss;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -81,6 +87,65 @@ class SinkLossTest {
         scene.sink.loseBetween(7_000, 7_001);
         scene.pass(70);
         assertThat(scene.problems()).anyMatch(each -> each.startsWith("out-0 has lost records"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 100})
+    void oneAcceptanceFillsAllHoles(int holes) {
+        List<Long> lost = new ArrayList<>();
+        for (int i = 0; i < holes; i++) {
+            lost.add(scene.sink.end());
+            IntStream.range(0, 6_000 / holes).forEach(key -> scene.send("key" + key, "more"));
+            scene.pass(3);
+        }
+        List<String> sent = scene.output();
+        scene.sink.loseBetween(lost.getLast(), lost.removeLast() + 1);
+        scene.pass(70);
+        lost.forEach(offset -> scene.sink.loseBetween(offset, offset + 1));
+        scene.acceptLosses();
+        assertThat(scene.problems()).isEmpty();
+        restart(() -> {});
+        assertThat(scene.problems()).isEmpty();
+        assertThat(standing()).containsExactlyInAnyOrderElementsOf(sent);
+    }
+
+    @Test
+    void aHoleOverTheOffsetOfAnAcceptedLossIsReported() {
+        long from = scene.sink.end();
+        send("b");
+        scene.world.brokers().goBack(scene.sink, from);
+        scene.pass(10);
+        scene.acceptLosses();
+        long to = scene.sink.end();
+        send("c");
+        restart(() -> scene.sink.loseBetween(from, to));
+        assertThat(scene.problems()).anyMatch(each -> each.startsWith("out-0 has lost records"));
+        scene.acceptLosses();
+        assertThat(standing()).containsExactly("a 1", "b 2", "c 3");
+    }
+
+    @Test
+    void anUpgradedJobPassesItsOldHolesAndReportsLaterOnes() {
+        try (Scene old = Scene.bridged(Setup.standard(1, 1), Formats.FIFTH)) {
+            old.pass(15);
+            IntStream.range(0, 10).forEach(_ -> old.send("key", "old"));
+            old.pass(30);
+            long from = old.sink.records().getFirst().offset();
+            old.close();
+            // Release 0.5.0 leaves no such entries.
+            old.world.logbook().putBack(old.world.logbook().entries().stream()
+                    .filter(entry -> !(entry instanceof Logbook.Gaps))
+                    .toList());
+            old.sink.loseBetween(from + 1, from + 2);
+            old.sink.loseBetween(from + 5, from + 6);
+            old.cluster.nodes().forEach(Node::start);
+            old.pass(70);
+            assertThat(old.problems()).isEmpty();
+
+            old.sink.loseBetween(from + 3, from + 4);
+            old.pass(70);
+            assertThat(old.leader().losses()).extracting(Loss::offset).containsExactly(from + 3);
+        }
     }
 
     @Test

@@ -1,27 +1,36 @@
 package dev.tidewater.core.log;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /// Offsets that no batch holds, in a topic that is never compacted. Their records have been lost.
 ///
 /// @param to where the next batch begins
 public record Hole(Partition partition, long from, long to) {
-    /// The evidence of a loss for each hole that is not among the accepted ones. A reader may have met only the end of
-    /// one, so holes with the same end count as one.
+    /// The evidence of a loss, for each partition with a hole that is not among the accepted ones.
     public static Stream<Sighting> lossesBeyond(List<Sighting> accepted, List<Hole> holes) {
+        Set<Partition> named = new HashSet<>();
         return holes.stream()
-                .filter(hole -> holes.stream()
-                        .noneMatch(same ->
-                                same.partition.equals(hole.partition) && same.to == hole.to && same.isAmong(accepted)))
-                .map(hole -> new Sighting(hole.partition, Landmark.reached(hole.to - 1)));
+                .filter(hole -> !hole.isAmong(accepted) && named.add(hole.partition))
+                .map(Hole::evidence);
     }
 
-    /// Whether one of these losses is this one.
-    public boolean isAmong(List<Sighting> losses) {
-        return losses.stream()
+    public Sighting evidence() {
+        return new Sighting(partition, Landmark.reached(to - 1));
+    }
+
+    public Offsets offsets() {
+        return new Offsets(from, to);
+    }
+
+    /// Whether one of these accepted losses covers it. Release 0.5.0 and earlier ones recorded only an offset.
+    public boolean isAmong(List<Sighting> accepted) {
+        return accepted.stream()
                 .filter(lost -> lost.partition().equals(partition))
-                .mapToLong(lost -> lost.landmark().offset())
-                .anyMatch(offset -> from <= offset && offset < to);
+                .anyMatch(lost -> lost.holes() == null
+                        ? offsets().contains(lost.landmark().offset())
+                        : lost.holes().stream().anyMatch(offsets()::isWithin));
     }
 }

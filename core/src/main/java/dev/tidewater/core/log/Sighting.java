@@ -1,5 +1,6 @@
 package dev.tidewater.core.log;
 
+import java.util.List;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidewater.core.model.BinSet;
 import java.time.Instant;
@@ -12,37 +13,45 @@ import org.jspecify.annotations.Nullable;
 ///     they
 ///     had sent. That needs format 4.
 /// @param ceilingMs null unless they do so because an operator has set their time back to this. That needs format 5.
-/// @param added whether nothing is lost, but the partition is the first that was added to a source. That needs format
-/// 6.
+/// @param added whether nothing is lost, but the partition is the first that was added to a source. That needs
+///     format 6.
+/// @param holes null unless it is an accepted loss. Every hole in the partition that lies within one of these ranges
+///     is then no news. Release 0.5.0 and earlier ones recorded none.
 public record Sighting(
         Partition partition,
         Landmark landmark,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean expired,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BinSet diverged,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long ceilingMs,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean added) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean added,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Offsets> holes) {
     public Sighting(Partition partition, Landmark landmark) {
-        this(partition, landmark, false, null, null, false);
+        this(partition, landmark, false, null, null, false, null);
     }
 
     /// Of a sink whose records before this offset are gone.
     public static Sighting expiredBefore(Partition sink, long start) {
-        return new Sighting(sink, Landmark.reached(start - 1), true, null, null, false);
+        return new Sighting(sink, Landmark.reached(start - 1), true, null, null, false, null);
     }
 
     /// Of a lane's input, for bins that can go on only from their checkpoints, which are at this offset or later.
     public static Sighting divergedFrom(Partition input, long offset, BinSet bins) {
-        return new Sighting(input, Landmark.reached(offset), false, bins, null, false);
+        return new Sighting(input, Landmark.reached(offset), false, bins, null, false, null);
     }
 
     /// Of a lane's input, whose stamps from this offset on have taken all of its bins past the present time.
     public static Sighting leaptFrom(Partition input, long offset, BinSet bins, long presentMs) {
-        return new Sighting(input, Landmark.reached(offset), false, bins, presentMs, false);
+        return new Sighting(input, Landmark.reached(offset), false, bins, presentMs, false, null);
     }
 
     /// Of a source's first partition for which the job has no lane.
     public static Sighting added(Partition first) {
-        return new Sighting(first, Landmark.reached(0), false, null, null, true);
+        return new Sighting(first, Landmark.reached(0), false, null, null, true, null);
+    }
+
+    /// The same, with these [#holes].
+    public Sighting covering(List<Offsets> ranges) {
+        return new Sighting(partition, landmark, expired, diverged, ceilingMs, added, ranges);
     }
 
     /// Whether the landmark itself was found missing.

@@ -1,5 +1,7 @@
 package dev.tidewater.core.logbook;
 
+import dev.tidewater.core.log.Offsets;
+import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -218,6 +220,15 @@ public final class Logbook {
         }
     }
 
+    /// The ranges of a sink's partition in which a hole is no news. It outdates what so many acceptances have said of
+    /// them, and needs format 6.
+    public record Gaps(int acceptances, Partition sink, List<Offsets> holes) implements Entry {
+        @Override
+        public String name() {
+            return "gaps-%08x-%d".formatted(sink.topic().hashCode(), sink.index());
+        }
+    }
+
     /// A resize has been given this incarnation, which no other may get. It needs format 6.
     public record Numbered(int incarnation) implements Entry {
         @Override
@@ -302,6 +313,7 @@ public final class Logbook {
     private final SortedMap<Integer, Undone> undone = new TreeMap<>();
     private final Map<Integer, Undone> leaving = new TreeMap<>();
     private final Map<Partition, List<Replaced>> replaced = new HashMap<>();
+    private final Map<Partition, Gaps> gaps = new LinkedHashMap<>();
     private int lastIncarnation;
 
     /// The most acceptances that a stored entry counts. A restore may have taken those themselves.
@@ -318,7 +330,7 @@ public final class Logbook {
             case Found found -> found.acceptances();
             case Begun each -> each.number() - 1;
             case Undone each -> each.number() - 1;
-            case Stopped _, Restored _, Numbered _, Replaced _, Leaving _ -> 0;
+            case Stopped _, Restored _, Numbered _, Replaced _, Gaps _, Leaving _ -> 0;
             case Accepted acceptance -> acceptance.number();
             case Sealed sealed -> sealed.id().acceptances();
         };
@@ -330,6 +342,7 @@ public final class Logbook {
             case Sealed _ -> {}
             case Replaced each ->
                 replaced.computeIfAbsent(each.sink(), _ -> new ArrayList<>()).add(each);
+            case Gaps each -> gaps.put(each.sink(), each);
             case Restored start -> restored = start;
             case Numbered(int incarnation) -> lastIncarnation = Math.max(lastIncarnation, incarnation);
             case Leaving(Undone each) -> leaving.put(each.number() - 1, each);
@@ -458,13 +471,22 @@ public final class Logbook {
                 .toList();
     }
 
-    /// The landmarks that were found missing, in all accepted losses.
+    /// The landmarks that were found missing, in all accepted losses, with the holes that are no news.
     public List<Sighting> givenUp() {
-        return accepted.values().stream()
-                .flatMap(each -> each.losses().stream())
-                .map(Found::lost)
-                .filter(Sighting::hasGoneBack)
-                .toList();
+        return AcceptedHoles.of(accepted.values(), gaps);
+    }
+
+    /// The ranges of a partition in which a hole is no news, in order.
+    public List<Offsets> holesIn(Partition partition) {
+        return AcceptedHoles.in(partition, givenUp()).flatMap(List::stream).toList();
+    }
+
+    public boolean hasGaps(Partition sink) {
+        return gaps.containsKey(sink);
+    }
+
+    public List<Gaps> gaps() {
+        return List.copyOf(gaps.values());
     }
 
     /// The losses that have not been accepted, at most one for each partition.

@@ -122,7 +122,7 @@ public record JobResize(Cluster cluster, Topics topics) {
             Savepoint savepoint = Savepoint.open(files);
             JobSpec spec = bequest.addTo(
                     Successor.of(cluster.layout(), run, savepoint.id(), savepoint.job(), topics::endOffsets));
-            bequest.accepted().forEach(new StoredLogbook(store)::writeNow);
+            bequest.entries().forEach(new StoredLogbook(store)::writeNow);
             Layout layout = new Layout(cluster.layout().graph(), spec);
             new TopicSetup(topics)
                     .checkGrowth(sourcesOf(layout).stream()

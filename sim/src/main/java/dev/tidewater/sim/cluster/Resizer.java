@@ -132,7 +132,7 @@ public final class Resizer {
             JobSpec spec =
                     bequest.addTo(Successor.of(former.recorded(), run, savepoint.id(), savepoint.job(), world::ends));
             World next = world.restored(new Layout(world.layout().graph(), spec), savepoint, spec.inheritance());
-            next.logbook().putBack(List.copyOf(bequest.accepted()));
+            next.logbook().putBack(bequest.entries());
             successor = new Cluster(next);
             lastIncarnation = run.incarnation();
             onStart.accept(successor);

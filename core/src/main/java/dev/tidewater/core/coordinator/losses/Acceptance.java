@@ -43,6 +43,9 @@ final class Acceptance {
 
     private record Looking(BooleanSupplier hasLooked) implements Phase {}
 
+    /// The sinks are being searched for further holes.
+    private record Searching(long giveUpMs) implements Phase {}
+
     private record Trying(Remains remains) implements Phase {}
 
     /// The halted lanes' writers are being evicted and fenced.
@@ -67,7 +70,7 @@ final class Acceptance {
 
     private sealed interface Way {}
 
-    private record Here(Resumption resumption) implements Way {}
+    private record Here(Resumption resumption, List<Logbook.Found> covered) implements Way {}
 
     private record Back(Logbook.Undone undone) implements Way {}
 
@@ -103,7 +106,15 @@ final class Acceptance {
                     && lookout.hasRecordedAll()
                     && isOpen()
                     && lookout.lineage().isKnown()
-                    && !awaitsResize() -> phase = isLocal() ? new Emptying() : new Trying(remains());
+                    && !awaitsResize() -> {
+                lookout.patrol().beginSearch();
+                phase = isLocal() ? new Emptying() : new Searching(context.clock().nowMs() + PATIENCE_MS);
+            }
+            case Searching(long giveUpMs)
+            when lookout.patrol().search() || context.clock().nowMs() >= giveUpMs -> {
+                lookout.patrol().endSearch();
+                phase = new Trying(remains());
+            }
             case Trying(Remains remains)
             when !awaitsResize() && workOut(logbook.open(), remains) != null -> {
                 leaps().forEach(leap -> lookout.onLoss(leap, logbook.acceptances()));
@@ -127,7 +138,7 @@ final class Acceptance {
             when empty() ->
                 phase = switch (workOut(losses, remains)) {
                     case null -> phase;
-                    case Here(Resumption resumption) -> new Resuming(resume(losses, resumption));
+                    case Here(var resumption, var covered) -> new Resuming(resume(covered, resumption));
                     case Back(var undone) -> leave(undone);
                 };
             case Leaving(var undone, var written)
@@ -152,6 +163,7 @@ final class Acceptance {
                 return true;
             }
             case Looking _,
+                    Searching _,
                     Trying _,
                     Emptying _,
                     Fencing _,
@@ -221,13 +233,12 @@ final class Acceptance {
                 .toList();
     }
 
-    private Damage damage(List<Logbook.Found> losses, Remains remains) {
-
+    private Damage damage(List<Logbook.Found> losses, List<Sighting> earlierHoles, Remains remains) {
         int known =
                 logbook.accepted().isEmpty() ? 0 : logbook.accepted().getLast().number();
         return new Damage(
                 context.layout(),
-                sightings(losses),
+                Stream.concat(earlierHoles.stream(), sightings(losses).stream()).toList(),
                 known + 1 < number(),
                 Math.max(
                         context.layout().spec().resizing() == null
@@ -264,7 +275,8 @@ final class Acceptance {
     }
 
     private Way choose(List<Logbook.Found> losses, Remains remains) {
-        Damage damage = damage(losses, remains);
+        HoleCover cover = HoleCover.of(losses, logbook, lookout.patrol(), remains);
+        Damage damage = damage(losses, cover.earlier(), remains);
         Resumption own;
         try {
             own = new Resumption(
@@ -281,8 +293,8 @@ final class Acceptance {
             }
             return wayBack(losses, damage, remains).orElseThrow(() -> e);
         }
-        Way way =
-                own.isWhole() ? new Here(own) : wayBack(losses, damage, remains).orElse(new Here(own));
+        Way here = new Here(own, cover.losses());
+        Way way = own.isWhole() ? here : wayBack(losses, damage, remains).orElse(here);
         if (way instanceof Here) {
             FormerValues.demand(
                     own.outcome().abandoned(),
@@ -352,7 +364,7 @@ final class Acceptance {
 
     /// Has scans do without the output that has expired. Gives null until the logs have answered.
     private Logbook.@Nullable Accepted waive(List<Logbook.Found> losses, Remains remains) {
-        Damage damage = damage(losses, remains);
+        Damage damage = damage(losses, List.of(), remains);
         List<Lane> lanes = lookout.halted().stream()
                 .filter(lane -> !damage.in(lane.id()).isEmpty())
                 .toList();
@@ -390,6 +402,7 @@ final class Acceptance {
 
     void close() {
         switch (phase) {
+            case Searching _ -> lookout.patrol().endSearch();
             case Trying(Remains remains) -> remains.close();
             case Locating locating -> locating.remains().close();
             case Recording recording -> recording.written().cancel(false);

@@ -5,7 +5,6 @@ import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.runtime.Every;
-import dev.tidewater.core.log.Hole;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
@@ -52,6 +51,7 @@ final class Lookout {
     private final Lineage lineage;
     private final StoreHold hold;
     private final AddedLanes added;
+    private final MetHoles holes;
     private final SinkPatrol patrol;
     private final Replacements replacements;
     private final Every turns;
@@ -73,7 +73,6 @@ final class Lookout {
 
     private Map<String, Long> compactedToMs = Map.of();
     private int turn;
-    private int judgedHoles;
     /// The most acceptances that any evidence has counted. A restore may have taken some of them from the logbook.
     private int witnessed;
 
@@ -98,7 +97,8 @@ final class Lookout {
         this.hold = new StoreHold(context, logbook, this::onLoss, () -> writeClusterPage(false));
         this.lineage = new Lineage(context, logbook);
         this.added = new AddedLanes(context, lanes);
-        this.patrol = new SinkPatrol(context.log(), layout, logbook);
+        this.holes = new MetHoles(context.log(), logbook, this::onHole);
+        this.patrol = new SinkPatrol(context, logbook, holes);
         this.replacements = new Replacements(context, lanes, logbook);
         this.held = new LinkedHashSet<>(lanes);
         List<Sighting> expected = logbook.expected();
@@ -122,6 +122,10 @@ final class Lookout {
 
     void onCompactedTo(Map<String, Long> timesMs) {
         compactedToMs = timesMs;
+    }
+
+    SinkPatrol patrol() {
+        return patrol;
     }
 
     RestorePoints points() {
@@ -172,9 +176,9 @@ final class Lookout {
     void onAccepted(Logbook.Accepted accepted) {
         logbook.add(accepted);
         hasLookedAtAll = true;
-        judgedHoles = 0; // A partition may have had more than one.
         points.dropAbandoned();
         accepted.losses().forEach(found -> watches.of(found.lost().partition()).startAfresh());
+        holes.judgeAgain();
         findHalted();
     }
 
@@ -214,7 +218,7 @@ final class Lookout {
 
     /// Returns whether it decided anything, or let a lane go.
     boolean doWork() {
-        reportHoles();
+        holes.judgeNew();
         reportGrowth();
         if (turns.isDue(context.clock().nowMs())) {
             takeTurn();
@@ -265,14 +269,9 @@ final class Lookout {
         return hasTakenOver;
     }
 
-    /// Those that this coordinator has met, as it read the ledgers.
-    private void reportHoles() {
-        List<Hole> holes = context.log().landmarks().holes();
-        if (holes.size() > judgedHoles) {
-            judgedHoles = holes.size();
-            Hole.lossesBeyond(logbook.givenUp(), holes)
-                    .filter(lost -> !lost.partition().equals(layout.pulse()))
-                    .forEach(lost -> onLoss(lost, logbook.acceptances()));
+    private void onHole(Sighting lost) {
+        if (!lost.partition().equals(layout.pulse())) {
+            onLoss(lost, logbook.acceptances());
         }
     }
 
@@ -430,7 +429,7 @@ final class Lookout {
     }
 
     void close() {
-        patrol.abandon();
+        patrol.close();
         replacements.close();
         hold.close();
         pages.close();

@@ -178,7 +178,8 @@ public final class Losses {
                                 .map(Lane::id)
                                 .filter(read::contains)
                                 .toList(),
-                        lookout.logbook().givenUp(),
+                        // Writers read old output only after an acceptance.
+                        lookout.logbook().acceptances() == 0 ? List.of() : lookout.logbook().givenUp(),
                         lookout.logbook().setBacks(),
                         lookout.hasLostNothing());
     }
@@ -437,6 +438,10 @@ public final class Losses {
     /// See [Logbook#lastIncarnation].
     public int lastIncarnation() {
         return ready().logbook().lastIncarnation();
+    }
+
+    public List<Logbook.Gaps> gaps() {
+        return ready().logbook().gaps();
     }
 
     public List<Logbook.Accepted> accepted() {

@@ -116,6 +116,29 @@ final class Remains {
         return low;
     }
 
+    /// A range that has the hole at an offset, and can have no other. If there is no hole, it has no whole batch.
+    Offsets holeAround(Partition partition, long offset) {
+        long end = end(partition);
+        if (offset >= end || !isCertain()) {
+            return new Offsets(offset, offset);
+        }
+        Optional<Long> next = batchAt(partition, offset).map(Landmark::offset);
+        if (next.isEmpty() && batchAt(partition, end - 1).isPresent()) {
+            return new Offsets(offset, offset); // It has been trimmed.
+        }
+        long low = 0;
+        long high = offset;
+        while (low < high && isCertain()) {
+            long probe = (low + high) / 2;
+            if (batchAt(partition, probe).map(Landmark::offset).equals(next)) {
+                high = probe;
+            } else {
+                low = probe + 1;
+            }
+        }
+        return new Offsets(low, next.orElse(end));
+    }
+
     /// The same offsets of a sink, without the markers of fences that they begin with.
     Offsets withoutMarkers(Outcome.Sent sent) {
         return new Offsets(

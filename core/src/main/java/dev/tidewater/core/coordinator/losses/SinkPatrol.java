@@ -1,55 +1,76 @@
 package dev.tidewater.core.coordinator.losses;
 
+import dev.tidewater.core.log.Sighting;
+import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.coordinator.runtime.Every;
-import dev.tidewater.core.log.Log;
-import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.log.Stretch;
 import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// Reads the sinks over and over at a slow pace, so that the leader's log meets the holes in them. It leaves out
 /// the compacted ones, in which a hole proves nothing.
 ///
-/// The partitions take turns, and each is read in stretches that halve what is unread. So a hole that takes an nth of
-/// a partition is met within about 2n turns, however long a whole pass takes.
+/// A sink may have holes from before any patrol of this job. So all output of an earlier job or release counts as an
+/// accepted hole at first, and each whole pass narrows what is accepted to the holes that are there.
 final class SinkPatrol {
-    private static final int STRETCH_OFFSETS = 2_048;
+    private static final Logger LOG = LoggerFactory.getLogger(SinkPatrol.class);
     private static final long TURN_MS = 500;
     private static final long LEAST_PASS_MS = 60_000;
+    /// How many partitions a search reads at once.
+    private static final int AT_ONCE = 16;
 
-    private final Log log;
-    private final Layout layout;
+    private final CoordinatorContext context;
     private final Logbook logbook;
+    private final MetHoles met;
     private final Every turns = new Every(TURN_MS);
-    private final Every passes = new Every(LEAST_PASS_MS);
-    private final Deque<Walk> walks = new ArrayDeque<>();
-    private @Nullable Walk current;
+    private final Deque<SinkWalk> walks = new ArrayDeque<>();
+    private final Deque<SinkWalk> searches = new ArrayDeque<>();
+    /// The partitions that the last search has read to their ends.
+    private final Set<Partition> searched = new HashSet<>();
 
-    SinkPatrol(Log log, Layout layout, Logbook logbook) {
+    private final List<CompletableFuture<?>> writing = new ArrayList<>();
+    private Every passes = new Every(LEAST_PASS_MS);
+    private @Nullable SinkWalk current;
+
+    SinkPatrol(CoordinatorContext context, Logbook logbook, MetHoles met) {
+        this.context = context;
         this.logbook = logbook;
-        this.log = log;
-        this.layout = layout;
+        this.met = met;
     }
 
-    /// A partition that does not answer keeps its stretch for its next turn, and so holds up no other.
+    /// The partitions take turns. One that does not answer keeps its stretch, and so holds up no other.
     void advance(long nowMs) {
+        if (context.ledger().state().format() < Formats.SIXTH) {
+            return;
+        }
         if (turns.isDue(nowMs)) {
             if (passes.isDue(nowMs)) {
-                beginPasses();
+                Set<Partition> busy = walks.stream().map(walk -> walk.sink).collect(Collectors.toSet());
+                sinks().filter(sink -> !busy.contains(sink))
+                        .forEach(sink -> walks.add(new SinkWalk(context.log(), sink)));
             }
-            walks.removeIf(Walk::isOver);
+            walks.forEach(this::excuseInherited);
+            walks.stream().filter(SinkWalk::isComplete).forEach(walk -> narrow(walk.sink));
+            walks.removeIf(SinkWalk::isOver);
             current = walks.poll();
             if (current != null) {
                 walks.add(current);
-                current.open();
+                open(current);
             }
         }
         if (current != null) {
@@ -57,93 +78,113 @@ final class SinkPatrol {
         }
     }
 
-    private void beginPasses() {
-        Set<Partition> busy = walks.stream().map(walk -> walk.sink).collect(Collectors.toSet());
-        layout.lanes().stream()
+    private Stream<Partition> sinks() {
+        Layout layout = context.layout();
+        return layout.lanes().stream()
                 .flatMap(lane -> layout.stage(lane.stage()).sinks(lane.index()).stream())
                 .distinct()
-                .filter(sink -> !busy.contains(sink) && !layout.graph().wiring().compacts(sink.topic()))
-                .forEach(sink -> walks.add(new Walk(sink)));
+                .filter(sink -> !layout.graph().wiring().compacts(sink.topic()));
     }
 
-    /// Ends the passes under way, whose offsets a loss may have outdated.
+    private void open(SinkWalk walk) {
+        List<Offsets> recorded = logbook.holesIn(walk.sink);
+        walk.open(offsets -> met.hasEnoughOf(walk.sink, offsets, recorded));
+    }
+
+    /// Whether a sink may have holes that no patrol of this job has seen arise, and the logbook lacks them.
+    private boolean isUncharted(Partition sink) {
+        JobSpec spec = context.layout().spec();
+        return (spec.format() < Formats.SIXTH || spec.restoredMs() > 0) && !logbook.hasGaps(sink);
+    }
+
+    private void excuseInherited(SinkWalk walk) {
+        Long end = walk.end();
+        if (end != null && isUncharted(walk.sink)) {
+            JobSpec spec = context.layout().spec();
+            Offsets inherited = new Offsets(0, spec.format() < Formats.SIXTH ? end : spec.startOffset(walk.sink));
+            record(walk.sink, Offsets.union(Stream.concat(Stream.of(inherited), logbook.holesIn(walk.sink).stream())));
+        }
+    }
+
+    private void narrow(Partition sink) {
+        List<Offsets> recorded = logbook.holesIn(sink);
+        if (!recorded.isEmpty() && !met.isCrowded(sink)) {
+            List<Offsets> holes = met.accepted(sink);
+            if (!holes.equals(recorded)) {
+                holes.stream()
+                        .filter(hole -> !recorded.contains(hole))
+                        .forEach(hole -> LOG.warn(
+                                "{} has no records from offset {} to {}. That hole is old, and stops no bin.",
+                                sink,
+                                hole.from(),
+                                hole.to() - 1));
+                record(sink, holes);
+            }
+        }
+    }
+
+    private void record(Partition sink, List<Offsets> holes) {
+        Logbook.Gaps gaps = new Logbook.Gaps(logbook.acceptances(), sink, holes);
+        logbook.add(gaps);
+        writing.removeIf(CompletableFuture::isDone);
+        writing.add(context.logbook().write(gaps));
+    }
+
+    /// Ends the passes under way, whose offsets a loss may have outdated. The next ones begin as soon as they can.
     void abandon() {
-        walks.forEach(Walk::close);
-        walks.clear();
+        if (!walks.isEmpty()) {
+            walks.forEach(SinkWalk::close);
+            walks.clear();
+            passes = new Every(LEAST_PASS_MS);
+        }
     }
 
-    /// One pass over a partition. Its first stretch finds out how much has been trimmed.
-    private final class Walk {
-        final Partition sink;
-        private final CompletableFuture<Long> end;
-        /// The offsets of accepted losses. It reads those first, to learn where their holes end.
-        private final Deque<Long> accepted = new ArrayDeque<>();
-
-        private long from;
-        private long step;
-        private boolean hasFailed;
-        private @Nullable Stretch stretch;
-
-        Walk(Partition sink) {
-            this.sink = sink;
-            this.end = log.endOffset(sink);
-            this.from = layout.spec().startOffset(sink);
-            logbook.givenUp().stream()
-                    .filter(lost -> lost.partition().equals(sink))
-                    .forEach(lost -> accepted.add(lost.landmark().offset()));
+    /// Begins a pass at full speed if a sink has lost records, so that one acceptance covers all holes.
+    void beginSearch() {
+        endSearch();
+        searched.clear();
+        if (sinks().flatMap(sink -> Stream.ofNullable(logbook.lossIn(sink))).anyMatch(Sighting::hasGoneBack)) {
+            sinks().filter(sink -> !isUncharted(sink))
+                    .forEach(sink -> searches.add(new SinkWalk(context.log(), sink)));
         }
+    }
 
-        boolean isOver() {
-            return hasFailed || end.isCompletedExceptionally() || (end.isDone() && stretch == null && step >= steps());
-        }
-
-        /// A power of two, or 0.
-        private long steps() {
-            long stretches = Math.ceilDiv(end.resultNow() - from, STRETCH_OFFSETS);
-            return stretches <= 0 ? 0 : Long.highestOneBit(2 * stretches - 1);
-        }
-
-        /// Only a reader of committed records takes it for a hole if its very first offsets are missing.
-        void open() {
-            while (stretch == null && end.isDone() && !isOver()) {
-                long first = accepted.isEmpty() ? nextStep() : accepted.remove();
-                if (first < end.resultNow()) {
-                    stretch = new Stretch(
-                            log,
-                            sink,
-                            new Offsets(first, Math.min(first + STRETCH_OFFSETS, end.resultNow())),
-                            Log.Isolation.COMMITTED);
-                }
+    /// Returns whether the search is over, and all that it has met has been judged.
+    boolean search() {
+        met.judgeNew();
+        searches.stream().filter(SinkWalk::isComplete).forEach(walk -> searched.add(walk.sink));
+        searches.removeIf(SinkWalk::isOver);
+        for (SinkWalk walk : searches.stream().limit(AT_ONCE).toList()) {
+            if (!walk.isReading()) {
+                open(walk);
+            }
+            walk.read();
+            if (!walk.isReading()) {
+                searches.remove(walk);
+                searches.add(walk);
             }
         }
+        return searches.isEmpty();
+    }
 
-        private long nextStep() {
-            long index = Long.reverse(step++) >>> (Long.SIZE - Long.numberOfTrailingZeros(steps()));
-            return from + index * STRETCH_OFFSETS;
-        }
+    void endSearch() {
+        searches.forEach(SinkWalk::close);
+        searches.clear();
+    }
 
-        void read() {
-            if (stretch == null) {
-                return;
-            }
-            try {
-                stretch.read(STRETCH_OFFSETS, _ -> {});
-                if (step == 1) {
-                    from = stretch.from();
-                }
-            } catch (LogGapException _) {
-                hasFailed = true; // The partition's watch reports that.
-            }
-            if (hasFailed || stretch.isDone()) {
-                close();
-            }
-        }
+    /// In order. It is empty unless the partition is a sink.
+    List<Offsets> openHolesIn(Partition partition) {
+        return sinks().anyMatch(partition::equals) ? met.open(partition) : List.of();
+    }
 
-        void close() {
-            if (stretch != null) {
-                stretch.close();
-                stretch = null;
-            }
-        }
+    /// Whether [#openHolesIn] has every hole that the last search could have met.
+    boolean hasMetAllIn(Partition sink) {
+        return searched.contains(sink) && !met.isCrowded(sink);
+    }
+
+    void close() {
+        abandon();
+        endSearch();
+        writing.forEach(write -> write.cancel(false));
     }
 }

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 /// What a layout gives its successor beside the state.
 ///
 /// @param predecessor null before the sixth rules
-/// @param accepted the first entries of the successor's logbook
-public record Bequest(@Nullable Predecessor predecessor, List<Logbook.Accepted> accepted) {
+/// @param entries the first entries of the successor's logbook
+public record Bequest(@Nullable Predecessor predecessor, List<Logbook.Entry> entries) {
     public JobSpec addTo(JobSpec successor) {
         return predecessor == null ? successor : predecessor.addTo(successor);
     }

@@ -183,7 +183,7 @@ public final class Resizes {
                                 accepted.isEmpty() ? 0 : accepted.getLast().number(),
                                 rewinds)
                         : null,
-                accepted);
+                Stream.<Logbook.Entry>concat(accepted.stream(), losses.gaps().stream()).toList());
     }
 
     /// See [Losses#isUndone].
