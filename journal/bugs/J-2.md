@@ -6,5 +6,6 @@
 - **Fix.** The leader's `SinkPatrol` reads a stretch of 2,048 offsets twice a second, and begins a partition again at most once a minute. Its stretches halve what is unread, so it meets a large hole early. The hole is then a loss like any other.
 - **Options not built.** Reading in order would take weeks to reach a lost segment of a busy sink. A bisection needs the count of records between two offsets, which Kafka does not give. More landmarks would see only the holes that contain one.
 - **Cost.** The brokers serve those reads for as long as the job runs. A small hole in a large sink may be found only when it is too old to be filled, or expire first.
-- **Still open,** with tests in `InheritedSinksTest`. A fetch from a compacted sink shows a hole just as it shows compaction. Going by the lag would halt a sound job whenever a clock or a changed setting had let Kafka compact early. The patrol also leaves out what an earlier layout or job has sent, since it cannot know which holes were accepted then.
+- **Later fixes.** See [salvage-1](salvage-1.md), [salvage-2](salvage-2.md) and [salvage-3](salvage-3.md).
+- **Still open,** with a test in `InheritedSinksTest`. A fetch from a compacted sink shows a hole just as it shows compaction. Going by the lag would halt a sound job whenever a clock or a changed setting had let Kafka compact early.
 - **Test.** The two tests of holes in `SinkLossTest`, and `going-back/run` with `sink-hole`.
