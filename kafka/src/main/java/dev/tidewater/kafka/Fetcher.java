@@ -1,8 +1,5 @@
 package dev.tidewater.kafka;
 
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.Set;
 import static dev.tidewater.kafka.LoopTime.MS;
 
 import dev.tidewater.core.log.Hole;
@@ -11,11 +8,14 @@ import dev.tidewater.core.log.Log.Isolation;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.kafka.common.IsolationLevel;

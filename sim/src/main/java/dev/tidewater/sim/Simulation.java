@@ -119,6 +119,11 @@ public final class Simulation {
         GapAccepter.employ(cluster);
     }
 
+    /// See [Cluster#holdFormat].
+    public void holdFormat() {
+        cluster.holdFormat();
+    }
+
     public World world() {
         return world;
     }

@@ -133,6 +133,8 @@ class GoldenTest {
 
     private static Tally check(Scenario scenario) {
         Simulation simulation = new Simulation(scenario, null);
+        // A frozen broker's clock could have the sixth rules begin amid the input, and those move a lane's time on.
+        simulation.holdFormat();
         Tally tally = simulation.run();
         Golden.check(topic -> simulation.world().brokers().partitions().stream()
                 .filter(partition -> partition.name().topic().equals(topic))

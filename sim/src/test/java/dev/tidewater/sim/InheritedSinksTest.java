@@ -1,6 +1,5 @@
 package dev.tidewater.sim;
 
-import dev.tidewater.core.logbook.Loss;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.logbook.Loss;
 import dev.tidewater.core.logbook.OutputCount;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;

@@ -1,25 +1,25 @@
 package dev.tidewater.sim;
 
-import dev.tidewater.core.model.Formats;
-import dev.tidewater.core.logbook.Logbook;
-import dev.tidewater.core.logbook.Loss;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.logbook.Loss;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.sim.cluster.Janitor;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.invariant.Standing;
 import dev.tidewater.testing.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// A sink loses records that are old, in its middle, or just before later ones.
 class SinkLossTest {
@@ -131,11 +131,13 @@ class SinkLossTest {
             IntStream.range(0, 10).forEach(_ -> old.send("key", "old"));
             old.pass(30);
             long from = old.sink.records().getFirst().offset();
-            old.close();
+            old.cluster.nodes().forEach(Node::kill);
             // Release 0.5.0 leaves no such entries.
-            old.world.logbook().putBack(old.world.logbook().entries().stream()
-                    .filter(entry -> !(entry instanceof Logbook.Gaps))
-                    .toList());
+            old.world
+                    .logbook()
+                    .putBack(old.world.logbook().entries().stream()
+                            .filter(entry -> !(entry instanceof Logbook.Gaps))
+                            .toList());
             old.sink.loseBetween(from + 1, from + 2);
             old.sink.loseBetween(from + 5, from + 6);
             old.cluster.nodes().forEach(Node::start);

@@ -1,9 +1,9 @@
 package dev.tidewater.core.log;
 
-import java.util.stream.Stream;
-import java.util.List;
-import java.util.Comparator;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 
 /// The offsets of a partition from one on, and before another.
 public record Offsets(long from, long to) {

@@ -1,9 +1,9 @@
 package dev.tidewater.core.log;
 
-import java.util.List;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidewater.core.model.BinSet;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// A landmark of one partition. One that the partition no longer holds is the proof of a loss.

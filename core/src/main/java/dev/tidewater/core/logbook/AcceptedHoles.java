@@ -1,6 +1,5 @@
 package dev.tidewater.core.logbook;
 
-import java.util.Map;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
@@ -8,7 +7,9 @@ import dev.tidewater.core.log.Sighting;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// Works out which holes are no news. Each word on a partition has all of its holes, and so outdates earlier ones.
 final class AcceptedHoles {
@@ -23,15 +24,19 @@ final class AcceptedHoles {
             accepted.losses().stream()
                     .map(Logbook.Found::lost)
                     .filter(Sighting::hasGoneBack)
-                    .filter(lost -> !(gaps.get(lost.partition()) instanceof Logbook.Gaps own
-                            && own.acceptances() >= accepted.number()))
+                    .filter(lost -> !isOutdatedBy(gaps.get(lost.partition()), accepted))
                     .forEach(lost -> add(lost, all));
         }
         List<Sighting> later = List.copyOf(all);
         gaps.values().stream()
-                .filter(each -> !each.holes().isEmpty() && in(each.sink(), later).findAny().isEmpty())
+                .filter(each -> !each.holes().isEmpty()
+                        && in(each.sink(), later).findAny().isEmpty())
                 .forEach(each -> all.add(new Sighting(each.sink(), Landmark.reached(0)).covering(each.holes())));
         return List.copyOf(all);
+    }
+
+    private static boolean isOutdatedBy(Logbook.@Nullable Gaps gaps, Logbook.Accepted accepted) {
+        return gaps != null && gaps.acceptances() >= accepted.number();
     }
 
     /// An outdated loss stays in the list, since a worker of release 0.5.0 goes by its landmark.

@@ -3,6 +3,7 @@ package dev.tidewater.sim.cluster;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.sim.state.Archive;
@@ -25,6 +26,7 @@ public final class Cluster {
     private final List<WorkerNode> workers = new ArrayList<>();
     private final List<CoordinatorNode> coordinators = new ArrayList<>();
     private final Map<Long, WriterThread> writers = new HashMap<>();
+    private int coordinatorsFormat = Formats.NEWEST;
     private Layout recorded;
     private Layout stored;
     private BiConsumer<Writer, Object> tap = (_, _) -> {};
@@ -55,6 +57,15 @@ public final class Cluster {
 
     public Archive archive() {
         return archive;
+    }
+
+    /// Has workers report a coordinator of an earlier release, so that the job keeps its first format and rules.
+    public void holdFormat() {
+        coordinatorsFormat = world.layout().spec().format();
+    }
+
+    int coordinatorsFormat() {
+        return coordinatorsFormat;
     }
 
     public World world() {

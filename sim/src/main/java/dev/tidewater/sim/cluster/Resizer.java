@@ -15,7 +15,6 @@ import dev.tidewater.sim.world.Violation;
 import dev.tidewater.state.savepoint.Savepoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

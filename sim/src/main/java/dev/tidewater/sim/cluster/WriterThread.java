@@ -187,4 +187,9 @@ public final class WriterThread implements Link {
     public @Nullable CoordinatorMessage poll() {
         return inbox.poll();
     }
+
+    @Override
+    public int coordinatorsFormat() {
+        return cluster.coordinatorsFormat();
+    }
 }

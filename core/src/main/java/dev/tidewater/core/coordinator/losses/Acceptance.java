@@ -108,7 +108,9 @@ final class Acceptance {
                     && lookout.lineage().isKnown()
                     && !awaitsResize() -> {
                 lookout.patrol().beginSearch();
-                phase = isLocal() ? new Emptying() : new Searching(context.clock().nowMs() + PATIENCE_MS);
+                phase = isLocal()
+                        ? new Emptying()
+                        : new Searching(context.clock().nowMs() + PATIENCE_MS);
             }
             case Searching(long giveUpMs)
             when lookout.patrol().search() || context.clock().nowMs() >= giveUpMs -> {

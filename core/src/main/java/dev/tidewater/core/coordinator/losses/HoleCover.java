@@ -52,8 +52,7 @@ record HoleCover(List<Logbook.Found> losses, List<Sighting> earlier) {
         return met.isEmpty() || all.size() == 1 || patrol.hasMetAllIn(partition)
                 ? all
                 : List.of(new Offsets(
-                        all.getFirst().from(),
-                        Math.max(all.getLast().to(), remains.end(partition))));
+                        all.getFirst().from(), Math.max(all.getLast().to(), remains.end(partition))));
     }
 
     private static List<Offsets> atMost(List<Offsets> all) {

@@ -179,7 +179,9 @@ public final class Losses {
                                 .filter(read::contains)
                                 .toList(),
                         // Writers read old output only after an acceptance.
-                        lookout.logbook().acceptances() == 0 ? List.of() : lookout.logbook().givenUp(),
+                        lookout.logbook().acceptances() == 0
+                                ? List.of()
+                                : lookout.logbook().givenUp(),
                         lookout.logbook().setBacks(),
                         lookout.hasLostNothing());
     }

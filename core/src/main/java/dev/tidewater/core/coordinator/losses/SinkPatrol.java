@@ -1,10 +1,10 @@
 package dev.tidewater.core.coordinator.losses;
 
-import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.coordinator.runtime.Every;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
@@ -144,8 +144,7 @@ final class SinkPatrol {
         endSearch();
         searched.clear();
         if (sinks().flatMap(sink -> Stream.ofNullable(logbook.lossIn(sink))).anyMatch(Sighting::hasGoneBack)) {
-            sinks().filter(sink -> !isUncharted(sink))
-                    .forEach(sink -> searches.add(new SinkWalk(context.log(), sink)));
+            sinks().filter(sink -> !isUncharted(sink)).forEach(sink -> searches.add(new SinkWalk(context.log(), sink)));
         }
     }
 

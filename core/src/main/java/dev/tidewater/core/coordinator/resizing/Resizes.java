@@ -183,7 +183,8 @@ public final class Resizes {
                                 accepted.isEmpty() ? 0 : accepted.getLast().number(),
                                 rewinds)
                         : null,
-                Stream.<Logbook.Entry>concat(accepted.stream(), losses.gaps().stream()).toList());
+                Stream.<Logbook.Entry>concat(accepted.stream(), losses.gaps().stream())
+                        .toList());
     }
 
     /// See [Losses#isUndone].
