@@ -2,6 +2,7 @@ package dev.tidewater.api;
 
 import dev.tidewater.api.graph.ChangePlace;
 import dev.tidewater.api.graph.OwnTimers;
+import dev.tidewater.api.table.Rivals;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +18,15 @@ record LatestRows<K, V, T, R>(LookingUp<K, V, T, R> rows)
     private static final MapState<Integer, byte[]> OVERTAKERS =
             new MapState<>("overtakers", Codecs.ints(), Codecs.bytes());
 
+    /// It lasts for the millisecond of the rows that are loaded first.
+    private static final ValueState<byte[]> RIVALS = new ValueState<>("loaded-rivals", Codecs.bytes());
+
+    /// The tag of the timer that removes those. Any other tag is a partition.
+    private static final long LOAD_ENDS = -1;
+
     @Override
     public List<State> states() {
-        return List.of(rows.row(), REJECTED_MS, OVERTAKERS);
+        return List.of(rows.row(), REJECTED_MS, OVERTAKERS, RIVALS);
     }
 
     @Override
@@ -32,15 +39,8 @@ record LatestRows<K, V, T, R>(LookingUp<K, V, T, R> rows)
 
     private void apply(TableChange<T> change, Context<K, R> context) {
         ChangePlace place = change.place();
-        if (place != null) {
-            ChangePlace overtaker = overtakerIn(place.partition(), context);
-            if (overtaker != null && place.isBefore(overtaker)) {
-                return;
-            }
-            if (place.overtakesToMs() > context.timeMs()) {
-                context.put(OVERTAKERS, place.partition(), place.toBytes());
-                context.setTimer(place.overtakesToMs() + 1, place.partition());
-            }
+        if (place != null && !(place.isLoaded() ? winsLoad(place, context) : isLatest(place, context))) {
+            return;
         }
         rows.apply(change, context);
         if (change.wasRejected()) {
@@ -48,6 +48,26 @@ record LatestRows<K, V, T, R>(LookingUp<K, V, T, R> rows)
         } else if (change.row() == null) {
             context.remove(REJECTED_MS);
         }
+    }
+
+    private static boolean winsLoad(ChangePlace place, Context<?, ?> context) {
+        Rivals rivals = new Rivals(context.get(RIVALS));
+        boolean wins = rivals.admit(place.partition(), place.offset(), place.loadedStampMs());
+        context.put(RIVALS, rivals.toBytes());
+        context.setTimer(context.timeMs() + 1, LOAD_ENDS);
+        return wins;
+    }
+
+    private static boolean isLatest(ChangePlace place, Context<?, ?> context) {
+        ChangePlace overtaker = overtakerIn(place.partition(), context);
+        if (overtaker != null && place.isBefore(overtaker)) {
+            return false;
+        }
+        if (place.overtakesToMs() > context.timeMs()) {
+            context.put(OVERTAKERS, place.partition(), place.toBytes());
+            context.setTimer(place.overtakesToMs() + 1, place.partition());
+        }
+        return true;
     }
 
     private void join(V value, Context<K, R> context) {
@@ -60,10 +80,14 @@ record LatestRows<K, V, T, R>(LookingUp<K, V, T, R> rows)
     }
 
     @Override
-    public void onTimer(long partition, Context<K, R> context) {
-        ChangePlace overtaker = overtakerIn((int) partition, context);
+    public void onTimer(long tag, Context<K, R> context) {
+        if (tag == LOAD_ENDS) {
+            context.remove(RIVALS);
+            return;
+        }
+        ChangePlace overtaker = overtakerIn((int) tag, context);
         if (overtaker != null && overtaker.overtakesToMs() < context.timeMs()) {
-            context.remove(OVERTAKERS, (int) partition);
+            context.remove(OVERTAKERS, (int) tag);
         }
     }
 

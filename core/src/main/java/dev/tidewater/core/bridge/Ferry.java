@@ -399,12 +399,20 @@ public final class Ferry implements AutoCloseable {
                             mayBeLate || !clock.sorts() ? clock.timing() : Timing.OWN_OR_ARRIVAL)
                     .write(origin, signer, new LaneId(share.home().index(), home), key, value);
             originBytes.set(origin);
-            ChangePlace place = clock.isChange(record, tableStamps.get(partition))
-                    ? clock.changeOrder.place(spec, partition, originOffset(bridged, record.offset()), timeMs)
-                    : null;
+            ChangePlace place = placeOf(bridged, record, timeMs);
             homes[home].append(
                     key, value, RollbackHeader.with(rewinds.rollbackNumber(), headersOf(record, mostBytes, place)));
         }
+    }
+
+    private @Nullable ChangePlace placeOf(Partition bridged, LogRecord record, long timeMs) {
+        TableStamps stamps = tableStamps.get(bridged.index());
+        if (record.offset() < stamps.loadedBefore()) {
+            return ChangePlace.ofLoaded(bridged.index(), originOffset(bridged, record.offset()), record.timestampMs());
+        }
+        return clock.isChange(record, stamps)
+                ? clock.changeOrder.place(spec, bridged.index(), originOffset(bridged, record.offset()), timeMs)
+                : null;
     }
 
     private Header[] headersOf(LogRecord record, int mostBytes, @Nullable ChangePlace place) {

@@ -1,20 +1,27 @@
 package dev.tidewater.core.table;
 
+import dev.tidewater.api.SharedTable;
 import dev.tidewater.api.table.DeclaredTable;
+import dev.tidewater.api.table.Rivals;
 import dev.tidewater.api.table.Row;
 import dev.tidewater.api.table.Rows;
 import dev.tidewater.api.table.TableDraft;
+import dev.tidewater.core.bridge.Leftovers;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.KeyHash;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /// Works out the rows that a topic's records add up to, in bounded memory.
 ///
-/// Only the final size counts, however many rows the topic has had. If the rows so far take too much room, it goes on
-/// with the keys of a narrower range of hashes, and reads the topic again for the others.
+/// Only the final size counts, however many rows the topic has had. If the keys so far take too much room, it goes on
+/// with those of a narrower range of hashes, and reads the topic again for the others.
 public final class TableLoad implements AutoCloseable {
     private static final long HASHES = 1L << Integer.SIZE;
 
@@ -32,6 +39,10 @@ public final class TableLoad implements AutoCloseable {
     private final int partitions;
     private final TableDraft draft;
     private final DeclaredTable<?, ?> table;
+    /// The [Rivals] of each key in the range, deleted ones too, by its plain spelling.
+    private final Map<ByteBuffer, byte[]> rivals = new HashMap<>();
+
+    private long rivalsBytes;
     private Consumer<TableRecords.Refusal> onRefusal = _ -> {};
     private TopicScan scan;
     private long fromHash;
@@ -69,12 +80,17 @@ public final class TableLoad implements AutoCloseable {
             scan = new TopicScan(log, topic, ends, presentMs);
             fromHash = toHash;
             toHash = HASHES;
+            forgetRivals(_ -> true);
         }
         return worked;
     }
 
     private void put(Partition partition, LogRecord record) {
-        for (long hash = hashOf(record.key().toArray()); fromHash <= hash && hash < toHash; narrow()) {
+        long hash = hashOf(record.key().toArray());
+        if (!isInRange(hash) || !wins(partition, record)) {
+            return;
+        }
+        for (; isInRange(hash); narrow()) {
             TableRecords.Refusal refusal = TableRecords.put(draft, record, partition, partitions);
             if (refusal == null) {
                 return;
@@ -86,18 +102,60 @@ public final class TableLoad implements AutoCloseable {
         }
     }
 
+    private boolean isInRange(long hash) {
+        return fromHash <= hash && hash < toHash;
+    }
+
+    /// Whether the record stands against those that its key has had in other partitions.
+    private boolean wins(Partition partition, LogRecord record) {
+        if (partitions == 1
+                || record.key().length() <= 0
+                || Leftovers.kindOf(record, partition, partitions) != Leftovers.Kind.EVENT) {
+            return true;
+        }
+        ByteBuffer key = ByteBuffer.wrap(table.plainKey(record.key().toArray()));
+        Rivals ofKey = new Rivals(rivals.get(key));
+        boolean wins = ofKey.admit(partition.index(), record.offset(), record.timestampMs());
+        if (rivals.put(key, ofKey.toBytes()) == null) {
+            rivalsBytes += bytesOf(key);
+        }
+        while (rivalsBytes > TableRecords.MOST_DRAFT_BYTES) {
+            narrow();
+        }
+        return wins;
+    }
+
+    private static byte[] bytesIn(ByteBuffer key) {
+        byte[] bytes = new byte[key.capacity()];
+        key.get(0, bytes);
+        return bytes;
+    }
+
+    private static long bytesOf(ByteBuffer key) {
+        return SharedTable.ROW_BYTES + (long) key.capacity();
+    }
+
     private long hashOf(byte[] key) {
-        byte[] plain = table.plainKey(key);
+        return hashOfPlain(table.plainKey(key));
+    }
+
+    private static long hashOfPlain(byte[] plain) {
         return Integer.toUnsignedLong(KeyHash.of(plain, 0, plain.length));
     }
 
     private void narrow() {
         toHash = (fromHash + toHash) / 2;
+        forgetRivals(key -> hashOfPlain(bytesIn(key)) >= toHash);
         for (Row row : draft.changes()) {
             if (hashOf(row.key()) >= toHash) {
                 var _ = draft.put(row.key(), null);
             }
         }
+    }
+
+    private void forgetRivals(Predicate<ByteBuffer> which) {
+        rivals.keySet().removeIf(which);
+        rivalsBytes = rivals.keySet().stream().mapToLong(TableLoad::bytesOf).sum();
     }
 
     public Outcome outcome() {
