@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /// One partition of a table's topic: its next record, and what is known of the timestamps that are still to come.
@@ -26,6 +27,9 @@ final class PartitionFeed implements AutoCloseable {
 
     /// The records before some end were there by `firstMs`, and no others were at `lastMs`.
     private record Seen(long firstMs, long lastMs) {}
+
+    /// No record from an offset on has an earlier timestamp than this one, unless it is late.
+    record Horizon(long end, long stampMs) {}
 
     final Partition partition;
     private final Log log;
@@ -105,6 +109,31 @@ final class PartitionFeed implements AutoCloseable {
         }
     }
 
+    /// Another reader, for records that lie too far ahead for [#preview].
+    LogReader readFrom(long offset) {
+        return log.read(partition, offset, Log.Isolation.COMMITTED);
+    }
+
+    /// The nearest one whose timestamp will do, or null if no answer has shown one yet.
+    @Nullable
+    Horizon horizon(LongPredicate willDo) {
+        for (Map.Entry<Long, Seen> end : ends.entrySet()) {
+            if (willDo.test(end.getValue().lastMs - LATENESS_MS)) {
+                return new Horizon(end.getKey(), end.getValue().lastMs - LATENESS_MS);
+            }
+        }
+        return null;
+    }
+
+    /// For a record that an answer has covered.
+    boolean isFromFuture(LogRecord record) {
+        return record.timestampMs() > seenMs(record) + Log.SKEW_MS;
+    }
+
+    private long seenMs(LogRecord record) {
+        return requireNonNull(ends.higherEntry(record.offset())).getValue().firstMs;
+    }
+
     void advance() {
         records.advance();
     }
@@ -125,11 +154,10 @@ final class PartitionFeed implements AutoCloseable {
     /// A timestamp that is missing or in the future gives way to the earliest time at which the record is known to
     /// have been there. After an outage, only the records behind it show that.
     private void date(LogRecord record) {
-        long seenMs = requireNonNull(ends.higherEntry(record.offset())).getValue().firstMs;
         datedOffset = record.offset();
         datedMs = record.timestampMs();
-        if (datedMs < 0 || datedMs > seenMs + Log.SKEW_MS) {
-            datedMs = isAtLeap && datedMs >= 0 ? 0 : seenMs;
+        if (datedMs < 0 || isFromFuture(record)) {
+            datedMs = isAtLeap && datedMs >= 0 ? 0 : seenMs(record);
             records.preview(LOOK_AHEAD_RECORDS, later -> {
                 if (later.timestampMs() >= 0) {
                     datedMs = Math.min(datedMs, later.timestampMs());

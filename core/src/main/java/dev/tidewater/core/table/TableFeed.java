@@ -195,19 +195,14 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
             TableProgress.Place place = index < places.size() ? places.get(index) : TableProgress.Place.START;
             partitions.add(new PartitionFeed(log, new Partition(topic(), index), place, this));
             partitions.getLast().probe(presentMs);
-            overtakers.add(new Overtakers(table, partitions.getLast()));
+            overtakers.add(new Overtakers(table, partitions.getLast(), place.aheadTo()));
         }
         for (PartitionFeed partition : partitions) {
             partition.setAtLeap(dueMs <= setBackMs);
             partition.review(presentMs + spreadMs);
         }
-        int count = 0;
-        while (count < TopicScan.SLICE_RECORDS && takeNext(dueMs)) {
-            count++;
-        }
-        if (count < TopicScan.SLICE_RECORDS && lack == null && nextInTurnMs() > dueMs) {
-            partitions.forEach(each -> overtakers.get(each.partition.index()).take(dueMs, record -> put(record, each)));
-        }
+        long lookedAt = lookedAt();
+        int count = overtakers.stream().allMatch(each -> each.recall(dueMs)) ? takeDue(dueMs) : 0;
         if (partitions.stream().anyMatch(PartitionFeed::isRewound)) {
             lack = new Lack("its topic has lost records that had been read", true);
         } else if (!draft.fits() && nextDueMs() > dueMs) {
@@ -215,7 +210,23 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
         }
         // Compaction may have gone on between the last sweep and the reading.
         isSweepDue |= !swept.isEmpty() && hasReadAllSwept();
-        return count > 0;
+        return count > 0 || lookedAt() > lookedAt;
+    }
+
+    /// Returns how many records it has taken in their turn.
+    private int takeDue(long dueMs) {
+        int count = 0;
+        while (count < TopicScan.SLICE_RECORDS && takeNext(dueMs)) {
+            count++;
+        }
+        if (lack == null && nextInTurnMs() > dueMs) {
+            partitions.forEach(each -> overtakers.get(each.partition.index()).take(dueMs, record -> put(record, each)));
+        }
+        return count;
+    }
+
+    private long lookedAt() {
+        return overtakers.stream().mapToLong(Overtakers::lookedAt).sum();
     }
 
     private boolean hasReadAllSwept() {
@@ -348,7 +359,15 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
         }
         return slowest().nextStampMs() > uncountedStampMs()
                 ? "Kafka has not lately listed all of its partitions"
-                : slowest().obstacle();
+                : holdingBack().obstacle();
+    }
+
+    private PartitionFeed holdingBack() {
+        return Collections.min(
+                partitions,
+                Comparator.comparingLong(each -> Math.min(
+                        table.effectiveMs(each.nextStampMs()),
+                        overtakers.get(each.partition.index()).nextMs())));
     }
 
     boolean isAnew() {
@@ -372,6 +391,7 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
     public void close() {
         partitions.forEach(PartitionFeed::close);
         partitions.clear();
+        overtakers.forEach(Overtakers::close);
         overtakers.clear();
         scan().ifPresent(TopicScan::close);
         load = null;

@@ -39,6 +39,10 @@ final class OutsideTopic implements Log {
     int uncounted;
 
     long countAgeMs;
+
+    /// How many it has opened.
+    int readers;
+
     private final List<Part> parts = new ArrayList<>();
     private int lives;
 
@@ -75,6 +79,7 @@ final class OutsideTopic implements Log {
     @Override
     public LogReader read(Partition partition, long offset, Isolation isolation) {
         Part part = parts.get(partition.index());
+        readers++;
         return new LogReader() {
             private long position = offset;
 

@@ -14,7 +14,6 @@ import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;
-import dev.tidewater.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
@@ -198,7 +197,6 @@ class TableFeedTest {
     }
 
     @Test
-    @KnownBug(id = "squall-3", failsWith = "the rows at the prompt change's time")
     void norOneThatLiesFarBehindIt() {
         run(10_000);
         for (int i = 0; i < 10_000; i++) {
@@ -209,6 +207,37 @@ class TableFeedTest {
         run(5_000);
 
         assertThat(rowsAt(1_015_000)).as("the rows at the prompt change's time").isEqualTo(Map.of("b", "prompt"));
+    }
+
+    @Test
+    void norUnderALeaderThatTakesOverMeanwhile() {
+        run(10_000);
+        topic.write(0, nowMs + 900, "b", "replaced", Map.of());
+        topic.write(0, nowMs + 1_900, "c", "ahead", Map.of());
+        write(0, "b", "prompt");
+        stopFor(1_000);
+        while (state.untilMs() <= 1_015_000) {
+            run(100);
+        }
+        stopFor(0);
+        run(10_000);
+
+        assertThat(rowsAt(1_015_000)).isEqualTo(Map.of("b", "prompt"));
+        assertThat(rowsAt(1_016_000)).isEqualTo(Map.of("b", "prompt"));
+        assertThat(rowsAt(1_017_000)).isEqualTo(Map.of("b", "prompt", "c", "ahead"));
+    }
+
+    @Test
+    void aHealthyTopicIsReadOnlyOnce() {
+        run(2_000);
+        int readers = topic.readers;
+        for (int i = 0; i < 100; i++) {
+            write(i % 2, "a", "row " + i);
+            run(100);
+        }
+
+        assertThat(rowsAt(1_015_000)).isEqualTo(Map.of("a", "row 80"));
+        assertThat(topic.readers).isEqualTo(readers);
     }
 
     @Test
