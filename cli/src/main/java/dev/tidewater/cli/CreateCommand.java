@@ -43,6 +43,12 @@ final class CreateCommand extends Action {
             return;
         }
         try (JobRestore from = JobRestore.open(request)) {
+            if (restore.undoes) {
+                JobRecord former = from.undo(config, () -> {});
+                say("The former job is back, with the store %s. Start its nodes, and see `tidewater accept-loss`."
+                        .formatted(former.store()));
+                return;
+            }
             say(from.ensure(config, progress()::println)
                     .map(CreateCommand::isReady)
                     .orElse("Shard " + shard + " is done. Shard 0 creates the job."));

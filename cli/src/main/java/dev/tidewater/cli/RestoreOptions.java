@@ -65,6 +65,12 @@ final class RestoreOptions {
             description = "With --from: goes on in this sink although it has lost output.")
     final List<String> lostOutput = new ArrayList<>();
 
+    @Option(
+            names = "--undo",
+            description =
+                    "With --from: gives the restored job up for the one that it replaced, after Kafka has gone back to before the savepoint.")
+    boolean undoes;
+
     @Option(names = "--same-meaning", paramLabel = "NAME", split = ",", description = "With --from: as for `upgrade`.")
     final List<String> sameMeaning = new ArrayList<>();
 
@@ -89,6 +95,7 @@ final class RestoreOptions {
             if (scratch != null
                     || !shard.equals(Shard.ALL)
                     || movesKeys
+|| undoes
                     || !earlyInput.isEmpty()
                     || !Stream.of(droppedState, droppedParams, newInput, lostOutput, sameMeaning, revived)
                             .allMatch(List::isEmpty)) {

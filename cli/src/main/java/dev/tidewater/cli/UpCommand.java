@@ -75,7 +75,7 @@ final class UpCommand extends Action {
         LocalCluster local = LocalCluster.at(dir.path, progress()::println);
         Blueprint wanted = new Blueprint(workers, coordinators, brokers, basePort, job.settings());
         Cluster cluster = restore.request(this, Shard.ALL, dir.path)
-                .map(request -> local.upFrom(wanted, request))
+                .map(request -> restore.undoes ? local.upBefore(wanted, request) : local.upFrom(wanted, request))
                 .orElseGet(() -> local.up(wanted));
         say(StatusCommand.inWords(cluster.operator().status()));
         say("Kafka is at %s, and the API at %s."

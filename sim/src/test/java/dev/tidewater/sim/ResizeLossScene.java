@@ -234,6 +234,20 @@ final class ResizeLossScene implements AutoCloseable {
         return atRestore;
     }
 
+    /// Gives the restored job up for the one that it has replaced.
+    void undoRestore(Cluster replaced) {
+        job().nodes().forEach(Node::kill);
+        Layout undone = job().world().layout();
+        List<Logbook.Entry> entries = new ArrayList<>(replaced.world().logbook().entries());
+        entries.removeIf(Logbook.Stopped.class::isInstance);
+        entries.add(new Logbook.Unrestored(undone.spec().incarnation(), OutputCount.noneOf(undone)));
+        replaced.world().logbook().putBack(entries);
+        former = replaced;
+        root = replaced;
+        replaced.nodes().forEach(Node::start);
+        passMs(12_000);
+    }
+
     /// Where each partition ends.
     Map<Partition, Long> backUp() {
         Map<Partition, Long> ends = new HashMap<>();

@@ -1,5 +1,7 @@
 package dev.tidewater.sim;
 
+import static java.util.Objects.requireNonNull;
+import dev.tidewater.sim.cluster.Cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.coordinator.losses.Recovery;
@@ -31,10 +33,30 @@ class RestoreLossTest {
     }
 
     @Test
-    @KnownBug(id = "witness-5", failsWith = "no restore point from before the loss")
-    void theJobGoesBackPastItsSavepoint() throws IOException {
+    void theReplacedJobGoesBackPastItsSavepoint() throws IOException {
         try (ResizeLossScene scene = new ResizeLossScene(2, 1_000)) {
+            Cluster replaced = scene.job();
             loseSavedInput(scene);
+            scene.undoRestore(replaced);
+
+            assertThat(scene.accept(Recovery.GO_BACK)).isEmpty();
+            scene.demandRight();
+            assertThat(requireNonNull(replaced.leader()).outputCounts())
+                    .filteredOn(count -> count.incarnation() > 1)
+                    .isNotEmpty()
+                    .allMatch(count -> count.count() == 0);
+        }
+    }
+
+    /// The restore has deleted the replaced job's own topics, and this loss does not bring them back.
+    @Test
+    @KnownBug(id = "witness-5", failsWith = "no restore point from before the loss")
+    void theJobGoesBackPastItsSavepointIfOnlyASourceHas() throws IOException {
+        try (ResizeLossScene scene = new ResizeLossScene(2, 1_000)) {
+            Map<Partition, Long> backup = scene.backUp();
+            scene.replace();
+            scene.passMs(8_000);
+            assertThat(scene.lose(ResizeLossScene.Part.SOURCE, backup)).isTrue();
 
             assertThat(scene.accept(Recovery.GO_BACK)).isEmpty();
             scene.demandRight();

@@ -237,6 +237,17 @@ public final class Logbook {
         }
     }
 
+    /// A job that was restored from this one's final savepoint has been given up, and this one goes on in its place.
+    ///
+    /// @param incarnation the highest that the other has had
+    /// @param counts 0 for each of its bins
+    public record Unrestored(int incarnation, List<OutputCount> counts) implements Entry {
+        @Override
+        public String name() {
+            return "unrestored-" + incarnation;
+        }
+    }
+
     /// The job has gone back to this layout, whose leader has to finish the acceptance. That cancels [Stopped], and
     /// counts
     /// as [Begun]. It needs format 6.
@@ -311,6 +322,7 @@ public final class Logbook {
     private @Nullable Stopped stopped;
     private @Nullable Restored restored;
     private final SortedMap<Integer, Undone> undone = new TreeMap<>();
+    private final SortedMap<Integer, Unrestored> unrestored = new TreeMap<>();
     private final Map<Integer, Undone> leaving = new TreeMap<>();
     private final Map<Partition, List<Replaced>> replaced = new HashMap<>();
     private final Map<Partition, Gaps> gaps = new LinkedHashMap<>();
@@ -330,7 +342,7 @@ public final class Logbook {
             case Found found -> found.acceptances();
             case Begun each -> each.number() - 1;
             case Undone each -> each.number() - 1;
-            case Stopped _, Restored _, Numbered _, Replaced _, Gaps _, Leaving _ -> 0;
+            case Stopped _, Restored _, Numbered _, Unrestored _, Replaced _, Gaps _, Leaving _ -> 0;
             case Accepted acceptance -> acceptance.number();
             case Sealed sealed -> sealed.id().acceptances();
         };
@@ -345,6 +357,10 @@ public final class Logbook {
             case Gaps each -> gaps.put(each.sink(), each);
             case Restored start -> restored = start;
             case Numbered(int incarnation) -> lastIncarnation = Math.max(lastIncarnation, incarnation);
+            case Unrestored each -> {
+                unrestored.put(each.incarnation(), each);
+                add(new Numbered(each.incarnation()));
+            }
             case Leaving(Undone each) -> leaving.put(each.number() - 1, each);
             case Undone each -> addUndone(each);
             case Stopped stop -> stopped = stop;
@@ -388,7 +404,10 @@ public final class Logbook {
     }
 
     public List<OutputCount> undoneCounts() {
-        return undone.values().stream().flatMap(each -> each.counts().stream()).toList();
+        return Stream.concat(
+                        undone.values().stream().flatMap(each -> each.counts().stream()),
+                        unrestored.values().stream().flatMap(each -> each.counts().stream()))
+                .toList();
     }
 
     /// Null unless the acceptance that has begun is to end in a former layout.

@@ -1,5 +1,10 @@
 package dev.tidewater.core.logbook;
 
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.LaneId;
+import java.util.ArrayList;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -31,6 +36,31 @@ public record OutputCount(
 
     /// The `reachedMs` of a layout that has ended. It is the last time with a year of four digits.
     public static final long FOR_GOOD = 253_402_300_799_999L;
+
+    /// Those of a layout that has been undone.
+    public static List<OutputCount> noneOf(Layout layout) {
+        List<OutputCount> counts = new ArrayList<>();
+        int incarnation = layout.spec().incarnation();
+        for (LaneId lane : layout.lanes()) {
+            Stage stage = layout.stage(lane.stage());
+            for (Partition sink : stage.sinks(lane.index())) {
+                for (int bin = 0; stage.kind() != Stage.Kind.BRIDGE && bin < stage.binsPerLane(); bin++) {
+                    counts.add(new OutputCount(
+                            sink.topic(),
+                            sink.index(),
+                            incarnation,
+                            stage.index(),
+                            stage.binNumber(lane.index(), bin),
+                            0,
+                            FOR_GOOD,
+                            0,
+                            0,
+                            List.of()));
+                }
+            }
+        }
+        return counts;
+    }
 
     public OutputCount forGood() {
         return new OutputCount(

@@ -1,5 +1,6 @@
 package dev.tidewater.node.job;
 
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -47,24 +48,37 @@ final class Amendments {
         }
     }
 
+    /// The last record of the job with this id, which another may have replaced since.
+    Optional<JobRecord> lastOf(String id) {
+        return chainIn(topic.readAll(Log::provenEnd)).reversed().stream()
+                .map(Numbered::job)
+                .filter(job -> job.id().equals(id))
+                .findFirst();
+    }
+
     private Numbered proven() {
         return newest(topic.readAll(Log::provenEnd)).orElseThrow();
     }
 
     private static Optional<Numbered> newest(List<byte[]> records) {
+        return chainIn(records).reversed().stream().findFirst();
+    }
+
+    /// Those that count, oldest first.
+    private static List<Numbered> chainIn(List<byte[]> records) {
         if (records.isEmpty()) {
-            return Optional.empty();
+            return List.of();
         }
-        Numbered newest = new Numbered(0, JobRecord.decode(records.getFirst()));
+        List<Numbered> chain = new ArrayList<>(List.of(new Numbered(0, JobRecord.decode(records.getFirst()))));
         for (byte[] record : records) {
             // Others are the proposals of creations that came second.
             if (new String(record, UTF_8).startsWith(START)) {
                 Stored stored = Json.read(record, Stored.class);
-                if (stored.amendment() == newest.amendment() + 1) {
-                    newest = new Numbered(stored.amendment(), JobRecord.decode(Json.write(stored.job())));
+                if (stored.amendment() == chain.size()) {
+                    chain.add(new Numbered(stored.amendment(), JobRecord.decode(Json.write(stored.job()))));
                 }
             }
         }
-        return Optional.of(newest);
+        return chain;
     }
 }

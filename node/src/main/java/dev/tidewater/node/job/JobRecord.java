@@ -116,6 +116,11 @@ public record JobRecord(
         return new Amendments(slot(topics, name)).apply(change);
     }
 
+    /// The last that Kafka has of this job, which another may have replaced since.
+    Optional<JobRecord> lastIn(Topics topics) {
+        return new Amendments(slot(topics, name)).lastOf(id);
+    }
+
     /// Only the first migration counts.
     JobRecord migrated(Migration migration, @Nullable Conversion converted, String code) {
         if (spec.migration() != null) {

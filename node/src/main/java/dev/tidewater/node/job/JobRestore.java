@@ -109,7 +109,15 @@ public final class JobRestore implements AutoCloseable {
 
     /// The code that was in force, as the setting `job`. If that is a jar, it is written to a file.
     public String savedJob(Path jar) {
-        String name = former == null ? null : former.jar().orElse(null);
+        return jobOf(former == null ? null : former.jar().orElse(null), jar);
+    }
+
+    /// The same for the code that the savepoint's job was created with.
+    public String firstJob(Path jar) {
+        return jobOf(savepoint.manifest().jar(), jar);
+    }
+
+    private String jobOf(@Nullable String name, Path jar) {
         try {
             return name == null
                     ? savepoint.job().name()
@@ -152,6 +160,20 @@ public final class JobRestore implements AutoCloseable {
             throw new UserError(String.valueOf(e.getMessage()), e);
         } catch (IOException e) {
             throw failed(e);
+        }
+    }
+
+    /// See [RestoreUndoing], whose result this is.
+    ///
+    /// @param config the restored job's
+    public JobRecord undo(Config config, Runnable stopNodes) {
+        if (former == null) {
+            throw new UserError("No job wrote this savepoint, so there is none to go back to.");
+        }
+        try (Topics topics = Topics.open(config.kafka())) {
+            return new RestoreUndoing(savepoint, former, config, topics).run(stopNodes);
+        } catch (IOException e) {
+            throw new UserError("Undoing the restore has failed, and can be given again: " + e, e);
         }
     }
 

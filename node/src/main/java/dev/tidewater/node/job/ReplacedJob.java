@@ -1,5 +1,6 @@
 package dev.tidewater.node.job;
 
+import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.coordinator.cluster.ClusterState;
 import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.core.savepoint.SavedJob;
@@ -46,11 +47,11 @@ record ReplacedJob(JobRecord job, Topics kafka, KafkaConfig connection) {
         }
     }
 
-    /// The highest number that it has given out, also to a resize that never took over.
+    /// The highest number that it has given out, also to a resize that never took over and to an undone restore.
     int lastIncarnation(SavedCode former) {
         ResizeRun resize = ledgerOf(former).resize();
         return Math.max(
-                Math.max(job.spec().incarnation(), JobResize.incarnationAfter(job)),
+                Math.max(RestoreUndoing.lastIncarnation(job), JobResize.incarnationAfter(job)),
                 resize == null ? 0 : resize.incarnation());
     }
 
@@ -60,8 +61,12 @@ record ReplacedJob(JobRecord job, Topics kafka, KafkaConfig connection) {
     }
 
     private ClusterState ledgerOf(SavedCode former) {
+        return ledgerOf(former.layout());
+    }
+
+    ClusterState ledgerOf(Layout layout) {
         try (KafkaLog log = KafkaLog.open(connection.withFencing(Fencing.MARKER), CleanStop.PATIENCE)) {
-            return new StoredLedgers(log, former.layout()).cluster();
+            return new StoredLedgers(log, layout).cluster();
         }
     }
 }

@@ -52,8 +52,11 @@ public final class RestoredRecord {
     public static JobRecord regain(JobRecord seen, String store, Config config, Topics topics) throws IOException {
         Optional<Copy> copy;
         try (CheckpointStore files = CheckpointStore.attach(store)) {
-            copy = new StoredAmendments(files)
-                    .findRestored()
+            StoredAmendments stored = new StoredAmendments(files);
+            if (stored.isUnrestored()) {
+                return seen;
+            }
+            copy = stored.findRestored()
                     .filter(found -> found.job.spec().beginning().replaced().contains(seen.id()));
         }
         if (copy.isEmpty()) {

@@ -19,6 +19,7 @@ public record StoredAmendments(CheckpointStore store) {
     private static final String FOLDER = "amendments";
     private static final String MIGRATION = "migration.1";
     private static final String RESTORED = "restored.1";
+    private static final String UNRESTORED = "unrestored.1";
     private static final String TOPICS = "topics-";
 
     record Migrated(Migration migration, @Nullable Conversion conversion, String fingerprint) {
@@ -51,6 +52,15 @@ public record StoredAmendments(CheckpointStore store) {
 
     Optional<RestoredRecord.Copy> findRestored() throws IOException {
         return PackedJson.find(store, FOLDER, RESTORED, RestoredRecord.Copy.class);
+    }
+
+    /// Notes that the operator has given this restored job up. See [RestoreUndoing].
+    void keepUnrestored() throws IOException {
+        store.put(FOLDER, UNRESTORED, _ -> {});
+    }
+
+    boolean isUnrestored() throws IOException {
+        return store.list(FOLDER).contains(UNRESTORED);
     }
 
     void keepSuccessor(JobSpec spec) throws IOException {

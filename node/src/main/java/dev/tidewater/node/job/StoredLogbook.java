@@ -207,6 +207,15 @@ public final class StoredLogbook implements LogbookStore {
         }
     }
 
+    /// That of one of a job's layouts, for a command that runs beside no node of it.
+    static StoredLogbook of(CheckpointStore whole, JobRecord layout) {
+        return new StoredLogbook(new ClaimedStore(whole, layout.id(), folder -> folder + layout.suffix()));
+    }
+
+    void deleteStop() throws IOException {
+        store.delete(FOLDER, Logbook.Stopped.NAME + SUFFIX);
+    }
+
     /// Repeats a call on a thread of its own, until it succeeds or the result is cancelled.
     private static <T> CompletableFuture<T> persist(Supplier<T> call) {
         CompletableFuture<T> result = new CompletableFuture<>();

@@ -83,6 +83,14 @@ public final class LocalCluster {
         return cluster();
     }
 
+    /// Undoes that restore after a loss in Kafka, and starts the job that it had replaced.
+    public synchronized Cluster upBefore(Blueprint wanted, RestoreRequest request) {
+        try (JobRestore restore = JobRestore.open(request)) {
+            directory.locked(() -> new Startup(directory, processes, progress).undoRestore(wanted, restore));
+        }
+        return cluster();
+    }
+
     /// Stops every node without moving any bin.
     ///
     /// @throws UserError afterwards, unless the ledgers say where every bin's output ends

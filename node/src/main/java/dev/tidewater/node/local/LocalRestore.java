@@ -1,5 +1,6 @@
 package dev.tidewater.node.local;
 
+import dev.tidewater.node.job.RestoreUndoing;
 import static dev.tidewater.node.config.ConfigFile.ALL;
 import static java.util.stream.Collectors.toSet;
 
@@ -59,13 +60,7 @@ final class LocalRestore implements AutoCloseable {
         Map<String, String> settings = restore.savedSettings();
         settings.putAll(wanted.settings());
         String job = settings.computeIfAbsent(Setting.JOB.name(), _ -> restore.savedJob(savedJar));
-        ConfigFile file = before;
-        for (String name : before.config(ALL).under("").keySet()) {
-            file = isOfTheJob(name) && !settings.containsKey(name) ? file.without(name) : file;
-        }
-        for (Map.Entry<String, String> setting : settings.entrySet()) {
-            file = file.with(ALL, setting.getKey(), setting.getValue());
-        }
+        ConfigFile file = withJob(before, settings);
         if (!settings.containsKey(Setting.STORE.name())) {
             file = file.with(ALL, Setting.STORE.name(), storeFor(file.config(ALL)));
         }
@@ -73,6 +68,34 @@ final class LocalRestore implements AutoCloseable {
         if (!file.config(ALL).store().equals(before.config(ALL).store())) {
             stopNodes.run();
         }
+        return write(file, job);
+    }
+
+    /// Undoes the restore, and returns the configuration that runs the replaced job again.
+    ConfigFile undo(ConfigFile before, Runnable stopNodes) {
+        String job = restore.firstJob(savedJar);
+        JobRecord former = restore.undo(before.config(ALL), stopNodes);
+        Map<String, String> settings = new HashMap<>(Map.of(Setting.JOB.name(), job));
+        former.params().forEach((name, value) -> settings.put(Setting.PARAM_PREFIX + name, value));
+        String own = ownName(former.store());
+        boolean isOwn = before.config(ALL).locate(own).equals(former.store());
+        settings.put(Setting.STORE.name(), isOwn ? own : former.store());
+        return write(withJob(before, settings), job);
+    }
+
+    private static ConfigFile withJob(ConfigFile before, Map<String, String> settings) {
+        ConfigFile file = before;
+        for (String name : before.config(ALL).under("").keySet()) {
+            file = isOfTheJob(name) && !settings.containsKey(name) ? file.without(name) : file;
+        }
+        for (Map.Entry<String, String> setting : settings.entrySet()) {
+            file = file.with(ALL, setting.getKey(), setting.getValue());
+        }
+        return file;
+    }
+
+    private ConfigFile write(ConfigFile wantedFile, String job) {
+        ConfigFile file = wantedFile;
         if (JobCode.isJar(job)) {
             directory.keepJar(file.config(ALL).resolve(job));
             file = file.with(ALL, Setting.JOB.name(), Directory.JOB_JAR);
@@ -94,9 +117,14 @@ final class LocalRestore implements AutoCloseable {
                 throw new UserError("The restored job needs a store of its own. Name it with --store.");
             }
             return restore.hasMade(job)
-                    ? job.store().replaceFirst(".*/(" + Directory.STORE + "-\\d+)/?$", "$1")
-                    : Directory.STORE + "-" + (job.spec().incarnation() + 1);
+                    ? ownName(job.store())
+                    : Directory.STORE + "-" + (RestoreUndoing.lastIncarnation(job) + 1);
         }
+    }
+
+    /// What the settings call a store that lies in the directory.
+    private static String ownName(String store) {
+        return store.replaceFirst(".*/(" + Directory.STORE + "(-\\d+)?)/?$", "$1");
     }
 
     @Override

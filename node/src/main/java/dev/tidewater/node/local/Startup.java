@@ -73,15 +73,21 @@ final class Startup {
 
     void restore(Blueprint wanted, JobRestore restore) {
         try (LocalRestore local = new LocalRestore(directory, restore, wanted)) {
-            bringUp(
-                    local.cluster(),
-                    file -> local.run(
-                            file,
-                            () -> processes.stop(Stream.of(Role.COORDINATOR, Role.WORKER)
-                                    .flatMap(role -> LocalConfig.nodes(file, role).stream())
-                                    .toList()),
-                            progress));
+            bringUp(local.cluster(), file -> local.run(file, () -> stopJob(file), progress));
         }
+    }
+
+    void undoRestore(Blueprint wanted, JobRestore restore) {
+        var _ = directory.readConfig(); // Refuses a directory with no cluster.
+        try (LocalRestore local = new LocalRestore(directory, restore, wanted)) {
+            bringUp(local.cluster(), file -> local.undo(file, () -> stopJob(file)));
+        }
+    }
+
+    private void stopJob(ConfigFile file) {
+        processes.stop(Stream.of(Role.COORDINATOR, Role.WORKER)
+                .flatMap(role -> LocalConfig.nodes(file, role).stream())
+                .toList());
     }
 
     /// Once the brokers run, `makeJob` returns the configuration that the other nodes start with.

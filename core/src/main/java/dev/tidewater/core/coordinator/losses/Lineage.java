@@ -163,7 +163,7 @@ final class Lineage {
     Logbook.@Nullable Undone wayBack(
             int number, List<Logbook.Found> losses, Damage damage, List<JobVersion> upgrades, Remains remains) {
         List<OutputCount> abandoned = new ArrayList<>(logbook.undoneCounts());
-        abandoned.addAll(OutputCounts.noneOf(context.layout()));
+        abandoned.addAll(OutputCount.noneOf(context.layout()));
         Logbook.Undone found = null;
         for (FormerLayout former : reachable()) {
             PointBasis basis = hasTopics(former) ? basisIn(former, damage, remains) : null;
@@ -184,7 +184,7 @@ final class Lineage {
                 }
             }
             abandoned.addAll(former.logbook().undoneCounts());
-            abandoned.addAll(OutputCounts.noneOf(former.layout()));
+            abandoned.addAll(OutputCount.noneOf(former.layout()));
         }
         return found;
     }

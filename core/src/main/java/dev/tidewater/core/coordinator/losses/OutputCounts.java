@@ -70,31 +70,6 @@ final class OutputCounts {
                 .anyMatch(outcome -> outcome.gaps().contains(replaced.sink()));
     }
 
-    /// Those of a layout that has been undone.
-    static List<OutputCount> noneOf(Layout layout) {
-        List<OutputCount> counts = new ArrayList<>();
-        int incarnation = layout.spec().incarnation();
-        for (LaneId lane : layout.lanes()) {
-            Stage stage = layout.stage(lane.stage());
-            for (Partition sink : stage.sinks(lane.index())) {
-                for (int bin = 0; stage.kind() != Stage.Kind.BRIDGE && bin < stage.binsPerLane(); bin++) {
-                    counts.add(new OutputCount(
-                            sink.topic(),
-                            sink.index(),
-                            incarnation,
-                            stage.index(),
-                            stage.binNumber(lane.index(), bin),
-                            0,
-                            OutputCount.FOR_GOOD,
-                            0,
-                            0,
-                            List.of()));
-                }
-            }
-        }
-        return counts;
-    }
-
     /// Those of the lanes that have stopped, and whose ledgers show it.
     static Stream<OutputCount> finalOf(Layout layout, List<Lane> lanes, Logbook logbook) {
         return lanes.stream()

@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.losses;
 
+import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.log.Log;
@@ -55,7 +56,14 @@ record PointBasis(RestorePoint point, Damage damage, Remains remains) implements
                         ? refusal(
                                 "the restore points from before the loss need files that are corrupt or gone in the store",
                                 "files")
-                        : refusal("no restore point from before the loss is left", "records"));
+                        : refusal(whyNone(damage.layout()), "records"));
+    }
+
+    private static String whyNone(Layout layout) {
+        String why = "no restore point from before the loss is left";
+        return layout.spec().beginning().replaced().isEmpty() || layout.spec().resizing() != null
+                ? why
+                : why + " (the job that this one has replaced may have one; see `up --from URL --undo`)";
     }
 
     private static CompletionException refusal(String why, String missing) {

@@ -1,0 +1,146 @@
+package dev.tidewater.node.job;
+
+import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.logbook.OutputCount;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Restoration;
+import dev.tidewater.kafka.BlockingLog;
+import dev.tidewater.kafka.TopicIdentity;
+import dev.tidewater.kafka.TopicSetup;
+import dev.tidewater.kafka.Topics;
+import dev.tidewater.node.config.Config;
+import dev.tidewater.node.config.UserError;
+import dev.tidewater.state.savepoint.Savepoint;
+import dev.tidewater.state.store.CheckpointStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Makes a replaced job the job again, once Kafka has gone back to before its final savepoint. The restored job's first
+/// state then holds lost input, and only the replaced job has earlier restore points. That job finds the loss by
+/// itself. See `journal/bugs/witness-5.md`.
+///
+/// Each step can be repeated, and the replaced job's stop is lifted last. Every method blocks.
+///
+/// @param config the restored job's
+public record RestoreUndoing(Savepoint savepoint, SavedCode former, Config config, Topics topics) {
+    private static final Logger LOG = LoggerFactory.getLogger(RestoreUndoing.class);
+
+    /// The highest incarnation of a job and its undone successors, as far as its store can still tell.
+    public static int lastIncarnation(JobRecord job) {
+        int own = job.spec().incarnation();
+        try (CheckpointStore store = CheckpointStore.attach(job.store())) {
+            return Math.max(own, logbookOf(store, job).lastIncarnation());
+        } catch (UncheckedIOException e) {
+            LOG.debug("The store of the replaced job cannot be read", e);
+            return own;
+        }
+    }
+
+    private static Logbook logbookOf(CheckpointStore store, JobRecord job) {
+        return new Logbook(StoredLogbook.of(store, job).readNow());
+    }
+
+    /// Returns the replaced job's record. A refusal changes nothing.
+    ///
+    /// @param stopNodes is run before anything is changed
+    JobRecord run(Runnable stopNodes) throws IOException {
+        JobRecord seen = JobRecord.read(topics, former.job().name())
+                .orElseThrow(() -> refusal("this Kafka has no job of that name"));
+        if (seen.id().equals(former.job().id()) && seen.store().equals(config.store())) {
+            return seen;
+        }
+        JobRecord restored = restored(seen);
+        JobRecord replaced = former.job().lastIn(topics).orElseThrow(() -> refusal("this Kafka never had its job"));
+        demandGoneBack(replaced);
+        StoreClaim.demand(replaced.store(), replaced.id());
+        Layout layout = restored.layout(new Trial(JobCode.load(config)).hosted(restored), config);
+        try (CheckpointStore own = CheckpointStore.attach(restored.store(config));
+                CheckpointStore formers = CheckpointStore.attach(replaced.store())) {
+            demandNoAcceptance(own, restored);
+            stopNodes.run();
+            demandNoAcceptance(own, restored);
+
+            int last = Math.max(lastIncarnation(restored), JobResize.incarnationAfter(restored));
+            StoredLogbook logbook = StoredLogbook.of(formers, former.job());
+            logbook.writeNow(new Logbook.Unrestored(last, OutputCount.noneOf(layout)));
+            new StoredAmendments(own).keepUnrestored();
+            deleteTopics(restored, layout, replaced);
+            JobRecord job = seen.amend(topics, newest -> newest.id().equals(restored.id()) ? replaced : newest);
+            if (!job.id().equals(replaced.id())) {
+                throw new UserError("Another restore came first. Look at the job, and try again.");
+            }
+            logbook.deleteStop();
+            return job;
+        } catch (UncheckedIOException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    /// Kafka may have its record, or have lost that too.
+    private JobRecord restored(JobRecord seen) throws IOException {
+        Optional<JobRecord> job = Optional.of(seen);
+        if (seen.id().equals(former.job().id())) {
+            try (CheckpointStore store = CheckpointStore.attach(JobRestore.storeOf(config))) {
+                job = new StoredAmendments(store).findRestored().map(RestoredRecord.Copy::job);
+            }
+        }
+        return job.filter(this::isFromSavepoint)
+                .orElseThrow(() -> refusal("the job is not from this savepoint, or has been resized since"));
+    }
+
+    private boolean isFromSavepoint(JobRecord job) {
+        Restoration start = job.spec().restoration();
+        return start != null
+                && start.savepoint().equals(savepoint.id())
+                && job.spec().beginning().replaced().contains(former.job().id());
+    }
+
+    private void demandGoneBack(JobRecord replaced) {
+        Layout layout = new Layout(former.layout().graph(), replaced.spec());
+        String ledger = layout.clusterLedger().topic();
+        TopicIdentity identity = replaced.topics().get(ledger);
+        if (identity == null
+                || !topics.isStill(ledger, identity)
+                || new ReplacedJob(replaced, topics, config.kafka())
+                                .ledgerOf(layout)
+                                .savepoints()
+                                .stoppedMs()
+                        != 0) {
+            throw refusal("Kafka has not taken the former job's own topics back to before its final savepoint");
+        }
+        try (BlockingLog log = new BlockingLog(replaced.bind(config.kafka(), layout)
+                .withGrowing(replaced.topics().keySet()))) {
+            if (savepoint.manifest().landmarks().stream()
+                    .filter(seen -> topics.exists(seen.partition().topic()))
+                    .noneMatch(log::isLost)) {
+                throw refusal("Kafka has lost nothing that the savepoint holds");
+            }
+        }
+    }
+
+    /// A job that has gone on may have trimmed the input of the former one's restore points.
+    private static void demandNoAcceptance(CheckpointStore store, JobRecord restored) {
+        Logbook logbook = logbookOf(store, restored);
+        if (logbook.acceptances() > 0 || logbook.begun() != null) {
+            throw refusal("the restored job has accepted a loss");
+        }
+    }
+
+    private void deleteTopics(JobRecord restored, Layout layout, JobRecord replaced) {
+        Map<String, TopicIdentity> own = new TreeMap<>();
+        layout.topics().stream()
+                .filter(topic -> !TopicClaims.isUsers(layout, topic))
+                .forEach(topic -> own.computeIfAbsent(topic.name(), restored.topics()::get));
+        own.keySet().removeAll(replaced.topics().keySet());
+        new TopicSetup(topics).delete(StoredAmendments.leftOf(own, topics));
+    }
+
+    private static UserError refusal(String why) {
+        return new UserError("The restore cannot be undone, since %s. Nothing has been changed.".formatted(why));
+    }
+}
