@@ -38,8 +38,11 @@ public record ResizeCalls(ApiClient client) {
     /// Returns once it is done, and throws if it has failed.
     public ResizeRun await(ResizeRun begun, Consumer<ResizeRun> onProgress) {
         ResizeRun run = begun;
-        while (run.incarnation() <= begun.incarnation()) {
-            if (run.incarnation() == begun.incarnation()) {
+        while (run.incarnation() <= begun.incarnation() + begun.spares()) {
+            if (run.incarnation() > begun.incarnation() && !run.sizes().equals(begun.sizes())) {
+                break;
+            }
+            if (run.incarnation() >= begun.incarnation()) {
                 switch (run.state()) {
                     case DONE -> {
                         return run;

@@ -78,6 +78,23 @@ class BreakingInputInResizeTest {
     }
 
     @Test
+    void theResizeBeginsAgainIfItIsRejectedInBothLayouts() {
+        scene.await(() -> !successors.isEmpty());
+        isSick = true;
+        scene.send("key", "b");
+        scene.await(() -> resizer.result().isPresent()
+                || scene.leader().resizes().view().state() == ResizeRun.State.FAILED);
+        assertThat(resizer.result()).isPresent();
+        isSick = false;
+        scene.send("key", "c");
+        scene.pass(30);
+        successors.forEach(next -> next.nodes().forEach(Node::kill));
+
+        assertThat(successors).hasSize(2);
+        assertThat(scene.output()).containsExactly("a 1", "c 2");
+    }
+
+    @Test
     void theResizeFailsIfItHangsOnlyInTheNewLayout() {
         Runnable mend = scene.world
                 .network()

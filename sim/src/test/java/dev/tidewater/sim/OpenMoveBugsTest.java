@@ -96,35 +96,6 @@ class OpenMoveBugsTest {
     }
 
     @Test
-    @KnownBug(id = "J-23", failsWith = "the two layouts may differ")
-    void aResizeOutlastsAnInputThatBreaksTheJob() {
-        try (Scene scene = new Scene(Setup.standard(1, 1).withRealState(), 1, OpenMoveBugsTest::breakAtSecond)) {
-            List<Cluster> successors = new ArrayList<>();
-            Resizer resizer = new Resizer(scene.cluster, successors::add);
-            scene.world.scheduler().every(50 * Scheduler.MS, () -> Archivist.doChores(scene.cluster));
-            scene.pass(10);
-            scene.send("key", "a");
-            var _ = scene.leader().resizes().begin(new Sizes(1, 8, 1, 1));
-            scene.await(() -> !successors.isEmpty());
-            scene.send("key", "breaks");
-            scene.await(() -> resizer.result().isPresent()
-                    || scene.leader().resizes().view().state() == ResizeRun.State.FAILED);
-            successors.forEach(next -> next.nodes().forEach(Node::kill));
-
-            assertThat(resizer.result())
-                    .as(() -> scene.leader().resizes().view().toString())
-                    .isPresent();
-        }
-    }
-
-    private static String breakAtSecond(String before) {
-        if (before.equals("1")) {
-            throw new NoClassDefFoundError("Rare");
-        }
-        return Scene.count(before);
-    }
-
-    @Test
     @KnownBug(id = "J-34", failsWith = "the longest pause in the upgrade")
     void outputGoesOnThroughAnUpgradeThatAddsTopics() {
         try (Scene scene = Scene.reshapable(Setup.standard(2, 2), false)) {

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /// One layout's lanes that have state, as a [Pause] needs them.
 record PausingLanes(List<Lane> lanes) {
+    /// A later savepoint holds the rejection, so the resize can begin again.
+    static final String REJECTED = "an input that broke the job was rejected meanwhile, and the two layouts may differ in that";
+
     static PausingLanes of(Layout layout, Collection<Lane> all) {
         return new PausingLanes(all.stream()
                 .filter(lane -> layout.stage(lane.id().stage()).kind() != Stage.Kind.BRIDGE)
@@ -80,7 +83,7 @@ record PausingLanes(List<Lane> lanes) {
         return lanes.stream()
                 .flatMap(lane -> lane.ledger().rejections().kept().stream())
                 .filter(rejection -> rejection.input().timeMs() >= savedMs)
-                .map(_ -> "an input that broke the job was rejected meanwhile, and the two layouts may differ in that")
+                .map(_ -> REJECTED)
                 .findFirst();
     }
 }

@@ -60,6 +60,9 @@ public final class Resizes {
     /// Output waits for the store once the takeover is decided.
     private static final long SLOW_STORE_MS = 3_000;
 
+    /// A resize begins again at most so often, since inputs may break the job faster than it can divide the state.
+    private static final int MOST_RESTARTS = 3;
+
     private record Locating(
             Map<Integer, List<Progress>> bridged,
             Map<LaneId, CompletableFuture<Long>> ends,
@@ -129,9 +132,15 @@ public final class Resizes {
         sizes.whyNotAfter(present).or(this::obstacle).ifPresent(why -> {
             throw refused(why);
         });
-        int incarnation = TopicNames.freeIncarnation(
-                layout.graph().name(), Math.max(last.incarnation(), losses.lastIncarnation()), taken);
-        return record(ResizeRun.of(incarnation, sizes, State.SAVING, last.lastPause()));
+        String job = layout.graph().name();
+        int first = TopicNames.freeIncarnation(job, Math.max(last.incarnation(), losses.lastIncarnation()), taken);
+        int spares = 0;
+        while (spares < MOST_RESTARTS
+                && ledger.state().format() >= Formats.SIXTH
+                && TopicNames.freeIncarnation(job, first + spares, taken) == first + spares + 1) {
+            spares++;
+        }
+        return record(ResizeRun.of(first, sizes, State.SAVING, last.lastPause()).withSpares(spares));
     }
 
     private Optional<String> obstacle() {
@@ -367,7 +376,9 @@ public final class Resizes {
             leastLagMs = successor.lagMs();
             gainedMs = nowMs;
         }
-        if (failure != null) {
+        if (PausingLanes.REJECTED.equals(failure) && run.spares() > 0) {
+            change(run.again(PausingLanes.REJECTED));
+        } else if (failure != null) {
             change(run.in(State.FAILED, failure));
         } else if (nowMs - gainedMs > HOPELESS_MS) {
             change(run.in(State.FAILED, "the new layout has come no closer to the present one for half an hour"));
