@@ -81,6 +81,7 @@ public final class TopicSetup {
 
     /// Creates those of the job's topics that do not exist, waits for their leaders, and then does as [#check].
     public Map<String, TopicIdentity> create(Layout layout, Durability durability) {
+        checkExisting(layout.topics(), durability);
         try {
             createPlaced(layout, durability);
         } catch (KafkaException e) {
@@ -88,6 +89,18 @@ public final class TopicSetup {
         }
         create(layout.topics(), durability);
         return check(layout, durability);
+    }
+
+    /// A refusal must leave no topics behind, since the next try may have other sizes.
+    private void checkExisting(List<Topic> topics, Durability durability) {
+        Set<String> names = kafka.names();
+        List<Topic> existing =
+                topics.stream().filter(topic -> names.contains(topic.name())).toList();
+        try {
+            retrying(TIMEOUT, () -> checkSettings(existing, durability));
+        } catch (TopicAuthorizationException e) {
+            LOG.debug("The creation names the rights that are missing", e);
+        }
     }
 
     /// A managed cluster may refuse this. While a broker is down, only Kafka knows its rack and can give it replicas.

@@ -1,5 +1,6 @@
 package dev.tidewater.node.job;
 
+import dev.tidewater.kafka.Durability;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -378,6 +379,18 @@ class JobRestoreTest {
         String url = save(config, job, name + "-last", 0L, 0, List.of(new JobVersion(2, id, timeMs + beforeMs)));
 
         return restore(url, config, Map.of("store", dir.resolve(name + "-2").toString()));
+    }
+
+    @Test
+    void aRefusalOfAnExistingSourceLeavesNoTopicBehind() throws IOException {
+        Config config = config("ahead", "List");
+        String url = load(config, "ahead-table", "a=1");
+        new TopicSetup(kafka).create(List.of(new Topic("ahead-in", 3, Topic.Use.SOURCE)), Durability.SYNCED);
+
+        assertThatThrownBy(() -> restore(url, config, Map.of("lanes", "2", "bins", "6")))
+                .hasMessageContaining("ahead-in cannot be used");
+        assertThat(restore(url, config, Map.of("lanes", "3", "bins", "6")).spec().lanes())
+                .isEqualTo(3);
     }
 
     @Test
