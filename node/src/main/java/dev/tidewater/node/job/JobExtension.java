@@ -23,7 +23,8 @@ public final class JobExtension {
         make(job, layout, wiring, Map.of(), kafka, progress);
     }
 
-    /// @param former the job's topics when this extension was first made. Those that are left need not be empty.
+    /// @param former the job's topics when this extension was first made. Those that are left need not be empty,
+    ///     nor need a source that somebody has made again.
     static void make(
             JobRecord job,
             Layout layout,
@@ -38,15 +39,19 @@ public final class JobExtension {
         List<Topic> added =
                 whole.topics().stream().filter(topic -> !own.contains(topic)).toList();
         try (Topics topics = Topics.open(job.bind(kafka, whole))) {
+            TopicSetup setup = new TopicSetup(topics);
             TopicClaims.checkAdded(
                     topics,
                     whole,
                     added.stream()
                             .filter(topic -> !isLeft(topics, topic.name(), former))
+                            .filter(topic -> !(former.containsKey(topic.name())
+                                    && keepsEarly(wiring, topic)
+                                    && topics.exists(topic.name())
+                                    && setup.inspect(topic, job.durability()).faults().isEmpty()))
                             .toList());
             progress.accept(
                     "Creating the topics " + added.stream().map(Topic::name).toList());
-            TopicSetup setup = new TopicSetup(topics);
             setup.create(added, job.durability());
             TopicClaims.label(topics, whole, added, List.of());
             setup.grow(own);
@@ -64,6 +69,12 @@ public final class JobExtension {
                 throw new UserError("Another upgrade came first, or a resize. Look at the versions, and try again.");
             }
         }
+    }
+
+    /// Such a source takes all records that its topic holds.
+    private static boolean keepsEarly(Wiring wiring, Topic topic) {
+        return wiring.stages().stream()
+                .anyMatch(stage -> stage.keepsEarly() && stage.name().equals(topic.name()));
     }
 
     private static boolean isLeft(Topics topics, String name, Map<String, TopicIdentity> former) {

@@ -1,5 +1,6 @@
 package dev.tidewater.node.job;
 
+import dev.tidewater.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,6 +38,9 @@ class StoredExtensionsTest {
         @Override
         public void define(Flow flow, Params params) {
             flow.source("in", Codecs.strings(), Codecs.strings()).sink(params.text("sink", "out"), Codecs.strings());
+            if (params.text("sink", "out").equals("more-out")) {
+                flow.source("added", Codecs.strings(), Codecs.strings()).sink("more-added", Codecs.strings());
+            }
         }
     }
 
@@ -132,6 +136,33 @@ class StoredExtensionsTest {
 
         assertThatThrownBy(seenWith(created)::restore).hasMessageContaining("added, which has been written to before");
         assertThat(recorded()).isEqualTo(created);
+    }
+
+    @Test
+    void aSourceThatHasBeenMadeAgainKeepsItsRecords() throws IOException {
+        new TopicSetup(topics).create(List.of(new Topic("added", 1, Topic.Use.SOURCE)), Durability.SYNCED);
+
+        regainSource();
+    }
+
+    @Test
+    @KnownBug(id = "J-18", failsWith = "has been written to before")
+    void soDoesOneWithOtherSettings() throws IOException {
+        new TopicSetup(topics).create(List.of(new Topic("added", 1, Topic.Use.SINK)), Durability.REPLICATED);
+
+        regainSource();
+    }
+
+    private void regainSource() throws IOException {
+        Wiring wider = first.graph().wiring().extendedBy(Flow.graphOf(new Copying("job"), Map.of("sink", "more-out")));
+        seenWith(created.rewired(wider, Map.of("added", new TopicIdentity("lost", 1))))
+                .keep();
+        writeToAdded();
+
+        assertThat(seenWith(created).restore()).isTrue();
+
+        assertThat(recorded().topics()).containsEntry("added", topics.identify("added"));
+        assertThat(topics.endOffsets("added")).containsExactly(1L);
     }
 
     private StoredExtensions seenWith(JobRecord job) {
