@@ -1,5 +1,9 @@
 package dev.tidewater.sim;
 
+import dev.tidewater.core.wire.OutputPosition;
+import dev.tidewater.core.wire.Signer;
+import dev.tidewater.core.wire.Origin;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -133,6 +137,30 @@ class KeptStateTest {
             scene.pass(10);
 
             assertThatThrownBy(() -> scene.acceptLosses(KeepState.parse(""))).hasMessageEndingWith("--give-up " + home);
+        }
+    }
+
+    @Test
+    void newCopiesAtTheirOffsetsHaveTheBridgesTimes() {
+        Migration migration = new Migration(0, Map.of("job.bridge.in", List.of(1_000_000L)), Map.of());
+        try (Scene scene = Scene.bridged(SETUP, Formats.FIRST, migration)) {
+            LaneId lane = new LaneId(0, 0);
+            SimPartition home = scene.world.input(lane);
+            send(scene, "a", CHECKPOINTED);
+            scene.world.brokers().goBack(home, 0);
+            scene.pass(10);
+            scene.acceptLosses(KeepState.parse("").givingUp(home.toString()));
+            scene.pass(10);
+            send(scene, "b", 10);
+
+            Signer signer = new Signer(scene.world.layout().spec());
+            Origin origin = home.records().stream()
+                    .flatMap(copy -> Stream.ofNullable(copy.payload().origin(signer, lane)))
+                    .toList()
+                    .getLast();
+            byte[] answer = scene.sink.records().getLast().payload().headers().get(OutputPosition.HEADER);
+            assertThat(scene.output()).containsExactly("a 1", "b 2");
+            assertThat(OutputPosition.read(Slice.of(answer)).timeMs()).isEqualTo(origin.timeMs());
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tidewater.core.bridge;
 
+import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogReader;
@@ -41,7 +42,7 @@ public final class LaneReaders {
     private LaneReaders() {}
 
     public static LogReader open(
-            Log log, Layout layout, Signer signer, LaneId lane, long offset, @Nullable Landmark seen) {
+            Log log, Layout layout, Signer signer, LaneId lane, Rewinds rewinds, long offset, @Nullable Landmark seen) {
         Stage stage = layout.stage(lane.stage());
         Partition partition = stage.partition(lane.index());
         if (stage.kind() == Stage.Kind.BRIDGE) {
@@ -49,7 +50,7 @@ public final class LaneReaders {
         }
         LogReader records = log.read(partition, offset, Log.Isolation.COMMITTED, seen);
         return layout.hasSourceTime(stage)
-                ? new SourceTimeReader(records, signer, lane, layout.sourceTimeFrom(lane))
+                ? new SourceTimeReader(records, signer, lane, Math.min(layout.sourceTimeFrom(lane), rewinds.remadeForKeptFrom()))
                 : records;
     }
 }

@@ -230,6 +230,16 @@ public record Rewinds(
         return rollbacks.stream().anyMatch(each -> each.kept() != null && each.passed() != null);
     }
 
+    /// The offset from which only records that were made after such a loss count, or [Long#MAX_VALUE]. It leaves out
+    /// the acceptances from before format 6, so that their input replays as it did.
+    public long remadeForKeptFrom() {
+        return rollbacks.stream()
+                .filter(each -> each.kept() != null && each.kept().judgesBlocks())
+                .flatMap(each -> Stream.ofNullable(each.passed()))
+                .mapToLong(Offsets::from)
+                .reduce(Long.MAX_VALUE, Math::min);
+    }
+
     /// Whether a partition has gone back to a place between two offsets, or to either. A checkpoint at the later one
     /// may then hold lost input that no replay from the earlier one gives.
     public boolean liesBetween(int partition, long from, long to) {

@@ -773,7 +773,7 @@ class FerryTest {
     private List<Copy> lane() {
         List<Copy> all = new ArrayList<>();
         long timeMs = 0;
-        try (LogReader reader = LaneReaders.open(log, layout, signer, HOME, 0, null)) {
+        try (LogReader reader = LaneReaders.open(log, layout, signer, HOME, Rewinds.NONE, 0, null)) {
             for (LogRecord record; (record = reader.peek()) != null; reader.advance()) {
                 timeMs = Math.max(timeMs, record.timestampMs());
                 Slice header = record.header(Origin.HEADER.getBytes(UTF_8));

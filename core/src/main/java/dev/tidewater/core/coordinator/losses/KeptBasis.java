@@ -259,7 +259,7 @@ final class KeptBasis implements Basis {
                 < remains.end(input);
     }
 
-    /// New copies at the offsets of release 0.1.0's would count on arrival, as those did.
+    /// No bridge makes the copies of release 0.1.0 again.
     private boolean precedesMigration(LaneId home) {
         return isDamaged(home)
                 && layout.hasSourceTime(stageOf(home))
