@@ -1,5 +1,9 @@
 package dev.tidewater.sim;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.tidewater.core.savepoint.Succession;
+import dev.tidewater.core.model.Reuse;
+import java.util.Set;
 import static dev.tidewater.sim.Shop.TEXT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -40,6 +44,22 @@ class ReusedOffsetsTest {
             replace(shop, () -> {});
             send(shop, "new");
             assertThat(answersTo(shop, "new")).containsExactly("new " + (lost + 1), "new " + (lost + 2));
+        }
+    }
+
+    @Test
+    void aSavepointThatKnowsNothingOfALossIsRefusedIfItCoversLaterOffsets() throws IOException {
+        try (Shop shop = bridged()) {
+            shop.ask(true);
+            shop.pass(1);
+            shop.send(shop.kafka(), "in", "later");
+            Succession succession =
+                    shop.awaitSavepoint().succession(shop.kafka().layout().spec(), Set.of("in"));
+            Reuse loss = new Reuse(List.of(new Reuse.From(0, 0)));
+
+            succession.demandLossesKnown(Map::of);
+            assertThatThrownBy(() -> succession.demandLossesKnown(() -> Map.of("in", loss)))
+                    .hasMessageContaining("after a loss in in");
         }
     }
 

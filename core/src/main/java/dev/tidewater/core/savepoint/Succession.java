@@ -1,5 +1,6 @@
 package dev.tidewater.core.savepoint;
 
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tidewater.core.model.Layout;
@@ -106,6 +107,23 @@ public record Succession(
                         Stream.of(new Restoration.Former(
                                 source.name(), source.number(), secret, signedLanes, rejectedTo)))
                 .toList();
+    }
+
+    /// Refuses a savepoint of release 0.5.0 that may name records which were lost, and whose offsets others will get.
+    ///
+    /// @param ofLedgers gives what [SaveOrder#reused] would have been
+    public void demandLossesKnown(Supplier<Map<String, Reuse>> ofLedgers) {
+        List<String> topics = saved.stages().stream()
+                .filter(stage -> stage.reuse() == null && !copiedBy(stage).isEmpty())
+                .map(SavedStage::name)
+                .toList();
+        Map<String, Reuse> reused = topics.isEmpty() ? Map.of() : ofLedgers.get();
+        topics.stream().filter(reused::containsKey).findFirst().ifPresent(topic -> {
+            throw new RestoreRefusedException(
+                    ("The job has kept its state after a loss in %s, which the savepoint of an earlier release does not record, so new records"
+                                    + " could be passed over. Start that job with this release, give `tidewater savepoint --final` again, and restore that.")
+                            .formatted(topic));
+        });
     }
 
     /// Whether [#copiedBy] has any that an even earlier savepoint covered.

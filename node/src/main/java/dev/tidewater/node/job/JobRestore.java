@@ -229,6 +229,9 @@ public final class JobRestore implements AutoCloseable {
         ReplacedJob old = replaced == null ? null : new ReplacedJob(replaced, topics, config.kafka());
         Runnable demandStopped = () -> Optional.ofNullable(old).ifPresent(job -> job.demandStoppedAt(saved, former));
         demandStopped.run();
+        if (old != null) {
+            handover.succession().demandLossesKnown(() -> old.reused(requireNonNull(former)));
+        }
         Set<String> dropped =
                 former == null ? request.droppedState() : former.droppedFor(graph, request.droppedState());
         IntFunction<Restoration> start = incarnation -> new Restoration(

@@ -1,5 +1,8 @@
 package dev.tidewater.node.job;
 
+import dev.tidewater.core.ledger.Rewinds;
+import dev.tidewater.core.model.Reuse;
+import java.util.Map;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.coordinator.cluster.ClusterState;
 import dev.tidewater.core.resize.ResizeRun;
@@ -60,12 +63,26 @@ record ReplacedJob(JobRecord job, Topics kafka, KafkaConfig connection) {
         return ledgerOf(former).savepoints().schedule();
     }
 
+    /// The offsets that its accepted losses have left to new records.
+    Map<String, Reuse> reused(SavedCode former) {
+        try (KafkaLog log = openLog()) {
+            StoredLedgers ledgers = new StoredLedgers(log, former.layout());
+            return ledgers.cluster().acceptances().isEmpty()
+                    ? Map.of()
+                    : Rewinds.reuseIn(former.layout(), lane -> ledgers.of(lane).rewinds());
+        }
+    }
+
+    private KafkaLog openLog() {
+        return KafkaLog.open(connection.withFencing(Fencing.MARKER), CleanStop.PATIENCE);
+    }
+
     private ClusterState ledgerOf(SavedCode former) {
         return ledgerOf(former.layout());
     }
 
     ClusterState ledgerOf(Layout layout) {
-        try (KafkaLog log = KafkaLog.open(connection.withFencing(Fencing.MARKER), CleanStop.PATIENCE)) {
+        try (KafkaLog log = openLog()) {
             return new StoredLedgers(log, layout).cluster();
         }
     }
