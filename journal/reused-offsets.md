@@ -14,8 +14,7 @@ So we listed every field that holds an offset of the input.
 | `Inheritance.offsets` of a sink | `OutputStart` lowers it by the rollbacks. |
 
 Two uses of `Migration.ends` are not cut. `SizeLimit` keeps the older limit at reused offsets, where all ferries must agree, and rejects what passes it.
-`Layout.sourceTimeFrom` is an offset among a bridge's copies, where nobody knows the exact place of a loss. It matters only if a job of 0.1.0 keeps its state after Kafka has gone back to before its migration.
-`--keep-state` then refuses until the partition is given up (`KeptStateTest.soAreCopiesFromBeforeAMigration`).
+`Layout.sourceTimeFrom` is an offset among a bridge's copies, which a lane's reader lowers to where an acceptance has had them made again ([backup-1](bugs/backup-1.md)).
 
 ## Options
 
@@ -24,4 +23,4 @@ Two uses of `Migration.ends` are not cut. `SizeLimit` keeps the older limit at r
 - **Have a restored job go on raising its origins,** as a resized one does. Every reader of savepoints would have to know of raised offsets.
 - **Cut the spec once, where a ferry or a lane learns of its losses.** We chose this. It adds nothing to an event's path, and the code that uses the offsets is unchanged.
 
-A savepoint that 0.5.0 took after such a loss has no trace of it, and cannot be mended.
+A savepoint that 0.5.0 took after such a loss has no trace of it, so a restore that replaces its job asks the ledgers, and refuses it.

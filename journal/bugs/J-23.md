@@ -1,8 +1,15 @@
-# J-23: a resize can start over
+# J-23: a resize failed for an input that broke the job
 
-- **Open.** No result is wrong.
 - **Found by** a reading of the manual.
-- **How it shows.** A leader that is replaced while it divides the state leaves all of that work to the next. An input that breaks the job fails the resize.
-- **Cause.** The division records no progress, and the two layouts judge such an input apart.
-- **What was considered.** The leader could begin the resize again by itself. But it would have to list the cluster's topics first, as the command does, lest it take and later delete names that are not its own. No code was changed.
-- **Test.** `OpenMoveBugsTest.aResizeOutlastsAnInputThatBreaksTheJob` is expected to fail.
+- **How it showed.** The resize failed if such an input was rejected meanwhile. No result was wrong.
+- **Cause.** The two layouts judge such an input apart, so the successor's state may differ.
+- **Fix.** The leader begins the resize again from a new savepoint, at most three times. Each try needs an incarnation whose topics nobody has, and only the command lists the topics.
+  So the run records how many of the next numbers were free (`ResizeRun.spares`).
+- **Cost.** One field, from format 6 on. The work of each try is done again.
+- **Test.** `BreakingInputInResizeTest.theResizeBeginsAgainIfItIsRejectedInBothLayouts`.
+
+## What is left
+
+A leader that is replaced while it divides the state leaves all of that work to the next. The resize still ends by itself.
+A restore's shards could record progress, but each shard reads every share that has any of its keys, so every healthy resize would read the state several times. We did not build that.
+`OpenMoveBugsTest.aNewLeaderUsesWhatTheLastHasDivided` is expected to fail.

@@ -13,8 +13,24 @@ The replaced jobs' own topics come back with Kafka's disk. The restore notes the
 
 It costs three small files in the store.
 
+## Input from before the savepoint
+
+If the loss takes such input, the first state holds it, and at first only `--keep-state` went on. The replaced job's store has restore points from before the loss, and Kafka's disk has brought its topics back.
+So `up --from URL --undo` makes it the job again (`RestoreUndoing`), and it then accepts an ordinary loss. Its logbook gets counts of 0 for the restored job, and loses its stop.
+
+| Option | Why not |
+|---|---|
+| Regain the restored job only if the savepoint's input is whole | An operator who has deleted the old store, or wants the new code, would have no way on. |
+| Let `accept-loss` hand over, as it does after a resize | The two jobs have other code, parameters and stores, so the nodes' configuration has to change. |
+| Compute a new savepoint offline from the old restore point | Nothing would send the former job's lost output again. |
+
+It costs one option, and two small files in the stores.
+
 ## What is left
 
-- If the loss takes input from before the savepoint, the first state holds it, and only `--keep-state` goes on. Going back to the replaced job would need its store and its code, which the manual lets an operator delete. We did not build that. That is a true limit only once that store is gone.
+- If only some partitions go back, the replaced job's ledgers and exchanges stay deleted, and its restore points cannot be replayed. A fix would keep those topics and spare their input for `input-retention`, as a resize does. We did not build that.
+- A job that was resized after its restore is refused, since the counts of all its layouts would be needed.
+- Once the old store is deleted, no state from before the loss exists, so no program could go back.
 
-`RestoreLossTest` and `JobRestoreTest.aRestoreThatKafkaHasLostIsRegainedFromTheStore` show the fixes.
+`RestoreLossTest`, and `aRestoreThatKafkaHasLostIsRegainedFromTheStore` and `aRestoreIsUndoneOnlyOnceKafkaHasGoneBackPastItsSavepoint` in `JobRestoreTest`, show the fixes.
+`RestoreLossTest.theJobGoesBackPastItsSavepointIfOnlyASourceHas` is expected to fail.

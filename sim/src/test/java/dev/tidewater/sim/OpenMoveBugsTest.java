@@ -1,5 +1,15 @@
 package dev.tidewater.sim;
 
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.state.format.StoreFile;
+import dev.tidewater.state.restore.Division;
+import dev.tidewater.core.savepoint.Allowances;
+import dev.tidewater.state.savepoint.Savepoint;
+import dev.tidewater.state.store.CheckpointStore;
+import org.junit.jupiter.api.io.TempDir;
+import java.util.Set;
+import java.io.IOException;
+import java.nio.file.Path;
 import static dev.tidewater.sim.Shop.TEXT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -92,6 +102,25 @@ class OpenMoveBugsTest {
             assertThat(scene.leader().plan(later.join().id()).stepsCompleted())
                     .as("the steps done by a plan that has not begun")
                     .isZero();
+        }
+    }
+
+    @Test
+    @KnownBug(id = "J-23", failsWith = "the files after a second division")
+    void aNewLeaderUsesWhatTheLastHasDivided(@TempDir Path dir) throws IOException {
+        try (Shop shop = new Shop(1, flow -> flow.source("in", Shop.TEXT, Shop.TEXT));
+                CheckpointStore store = CheckpointStore.open(dir.resolve("store").toString())) {
+            shop.send(shop.kafka(), "in", "a");
+            Savepoint savepoint = shop.stop();
+            shop.restore(savepoint, shop.kafka(), Allowances.NONE);
+            Division division = new Division(shop.kafka().layout(), store, Set.of(), Division.Means.ofProcess(dir));
+            String folder = StoreFile.folder(new LaneId(0, 0));
+            var _ = division.write(savepoint, Division.Part.ALL);
+            List<String> written = store.list(folder);
+
+            var _ = division.write(savepoint, Division.Part.ALL);
+
+            assertThat(store.list(folder)).as("the files after a second division").hasSameElementsAs(written);
         }
     }
 

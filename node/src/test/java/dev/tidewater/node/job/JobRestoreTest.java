@@ -1,5 +1,7 @@
 package dev.tidewater.node.job;
 
+import dev.tidewater.kafka.TopicIdentity;
+import dev.tidewater.node.Waits;
 import dev.tidewater.kafka.Durability;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -321,6 +323,45 @@ class JobRestoreTest {
             assertThat(new StoredAmendments(store).topicsOfAllLayouts())
                     .as("what `delete` looks for")
                     .containsEntry("twice.ledger", first.topics().get("twice.ledger"));
+        }
+    }
+
+    @Test
+    void aRestoreIsUndoneOnlyOnceKafkaHasGoneBackPastItsSavepoint() throws IOException {
+        Config config = config("back", "List");
+        JobRecord first = JobCreation.ensure(config, _ -> {});
+        Layout layout = first.layout(JobCode.load(config), config);
+        append("back-in");
+        String url = save(config, first, "back-last", 0L, 1);
+        Config next = config.with(Map.of("store", dir.resolve("back-2").toString()));
+        JobRecord second = restore(url, next, Map.of());
+        assertThatThrownBy(() -> undo(url, next)).hasMessageContaining("has not taken the former job's own topics back");
+
+        TopicSetup setup = new TopicSetup(kafka);
+        JobRecord whole = withTopics(first, setup.create(layout, first.durability()));
+        var _ = second.amend(kafka, _ -> whole);
+        assertThatThrownBy(() -> undo(url, next)).hasMessageContaining("has lost nothing");
+
+        setup.delete(List.of("back-in"));
+        Waits.until(Waits.FOREVER, Duration.ofMillis(50), () -> !kafka.exists("back-in"));
+        JobRecord earlier = withTopics(first, setup.create(layout, first.durability()));
+        var _ = second.amend(kafka, _ -> earlier);
+        assertThat(RestoredRecord.regain(earlier, next, kafka).id()).isEqualTo(second.id());
+
+        assertThat(undo(url, next)).isEqualTo(earlier);
+        assertThat(undo(url, next)).as("when it is given again").isEqualTo(earlier);
+        assertThat(RestoredRecord.regain(earlier, next, kafka)).isEqualTo(earlier);
+        assertThat(RestoreUndoing.lastIncarnation(earlier)).isEqualTo(2);
+    }
+
+    private static JobRecord withTopics(JobRecord job, Map<String, TopicIdentity> topics) {
+        return job.with(new JobRecord.Incarnation(job.spec(), topics), null);
+    }
+
+    private static JobRecord undo(String url, Config restored) {
+        try (JobRestore restore = JobRestore.open(
+                new RestoreRequest(url, 0, 1, dir, Consent.NONE, Set.of(), Set.of(), Allowances.NONE))) {
+            return restore.undo(restored, () -> {});
         }
     }
 
