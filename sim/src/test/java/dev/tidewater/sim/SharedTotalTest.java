@@ -1,5 +1,7 @@
 package dev.tidewater.sim;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.tidewater.sim.invariant.Standing;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -100,8 +102,13 @@ class SharedTotalTest {
 
             scene.acceptLosses(word.givingUp(exchange));
 
-            assertThat(scene.output().stream().mapToInt(Integer::parseInt).sum())
-                    .as("the votes that stand, of %s", scene.output())
+            Standing standing = new Standing(scene.leader().outputCounts(), scene.world.brokers());
+            List<Integer> totals = scene.sink.records().stream()
+                    .filter(record -> standing.of(scene.sink.name(), record.offset()) == Standing.Verdict.STANDS)
+                    .map(record -> Integer.valueOf(new String(record.payload().value(), UTF_8)))
+                    .toList();
+            assertThat(totals.stream().reduce(0, Integer::sum))
+                    .as("the votes that stand, in %s", totals)
                     .isEqualTo(VOTERS);
         }
     }
