@@ -274,7 +274,7 @@ A model that had written none of these changes read every changed line of the ex
 | `GapAccepter` | Was looser, since it also accepted gaps that did not exist. It now fails if the topic lacks nothing. It does not check a gap's offsets, but `ForwardsHaveNoGap` still demands a bridge's copy of every record that is left. |
 | `brokers/first-batch` | **Looser after a failure.** It allows two errors of the client, and could pass with nothing confirmed. It now demands half. One run confirmed 5,267 of 5,760. Each confirmed record must still be logged once. |
 | `WholeRun`'s draw | **Narrowed after failures.** It leaves out clocks that are wrong by under 6 s (whole-1), losses after a final savepoint's time (whole-2 and whole-3, which are now fixed), and losses before the first restore point (leads-13). Each has only its case in `WholeRunTest`. |
-| `resizes/run`, scene `meddled` | Its final check is the same, but **it fails before that**: once the source has gained partitions, `down` does not stop cleanly. On 0.5.0 that step passes. |
+| `resizes/run`, scene `meddled` | Its final check is the same. It found [lanes-3](bugs/lanes-3.md). For a while it also expected `up` to succeed for the halted job, and again demands a failure that names the partitions. |
 | `going-back/resized` | Stricter about gaps and going back. **Looser** in that a record stands if its bin has no count. |
 | `SavepointsEqualReference`, `TestedSource` | Less independent, since they take a waiting record's time from the engine's own functions. |
 | `verify`, on the times of a keyed table's changes | Looser, under a new rule. It allows a range where a change may have waited for an earlier one. |

@@ -95,7 +95,7 @@ final class RestoreOptions {
             if (scratch != null
                     || !shard.equals(Shard.ALL)
                     || movesKeys
-|| undoes
+                    || undoes
                     || !earlyInput.isEmpty()
                     || !Stream.of(droppedState, droppedParams, newInput, lostOutput, sameMeaning, revived)
                             .allMatch(List::isEmpty)) {

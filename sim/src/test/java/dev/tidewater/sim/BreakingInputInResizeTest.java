@@ -82,8 +82,8 @@ class BreakingInputInResizeTest {
         scene.await(() -> !successors.isEmpty());
         isSick = true;
         scene.send("key", "b");
-        scene.await(() -> resizer.result().isPresent()
-                || scene.leader().resizes().view().state() == ResizeRun.State.FAILED);
+        scene.await(() ->
+                resizer.result().isPresent() || scene.leader().resizes().view().state() == ResizeRun.State.FAILED);
         assertThat(resizer.result()).isPresent();
         isSick = false;
         scene.send("key", "c");

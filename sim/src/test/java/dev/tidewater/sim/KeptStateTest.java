@@ -1,9 +1,5 @@
 package dev.tidewater.sim;
 
-import dev.tidewater.core.wire.OutputPosition;
-import dev.tidewater.core.wire.Signer;
-import dev.tidewater.core.wire.Origin;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +16,9 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Migration;
 import dev.tidewater.core.wire.Block;
 import dev.tidewater.core.wire.ExchangeValue;
+import dev.tidewater.core.wire.Origin;
+import dev.tidewater.core.wire.OutputPosition;
+import dev.tidewater.core.wire.Signer;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.log.SimPartition;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /// With `--keep-state`, surviving input counts once in every stage. Each answer ends with its key's count.

@@ -1,15 +1,5 @@
 package dev.tidewater.sim;
 
-import dev.tidewater.core.model.LaneId;
-import dev.tidewater.state.format.StoreFile;
-import dev.tidewater.state.restore.Division;
-import dev.tidewater.core.savepoint.Allowances;
-import dev.tidewater.state.savepoint.Savepoint;
-import dev.tidewater.state.store.CheckpointStore;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.Set;
-import java.io.IOException;
-import java.nio.file.Path;
 import static dev.tidewater.sim.Shop.TEXT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,22 +10,26 @@ import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.plan.Step;
-import dev.tidewater.core.resize.ResizeRun;
-import dev.tidewater.core.resize.Sizes;
+import dev.tidewater.core.savepoint.Allowances;
 import dev.tidewater.core.wire.OutputPosition;
-import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Node;
-import dev.tidewater.sim.cluster.Resizer;
 import dev.tidewater.sim.cluster.Setup;
-import dev.tidewater.sim.fault.Archivist;
 import dev.tidewater.sim.workload.Shapes;
 import dev.tidewater.sim.world.Scheduler;
+import dev.tidewater.state.format.StoreFile;
+import dev.tidewater.state.restore.Division;
+import dev.tidewater.state.savepoint.Savepoint;
+import dev.tidewater.state.store.CheckpointStore;
 import dev.tidewater.testing.KnownBug;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /// Open bugs in moves, takeovers, resizes and upgrades.
 class OpenMoveBugsTest {
@@ -109,7 +103,8 @@ class OpenMoveBugsTest {
     @KnownBug(id = "J-23", failsWith = "the files after a second division")
     void aNewLeaderUsesWhatTheLastHasDivided(@TempDir Path dir) throws IOException {
         try (Shop shop = new Shop(1, flow -> flow.source("in", Shop.TEXT, Shop.TEXT));
-                CheckpointStore store = CheckpointStore.open(dir.resolve("store").toString())) {
+                CheckpointStore store =
+                        CheckpointStore.open(dir.resolve("store").toString())) {
             shop.send(shop.kafka(), "in", "a");
             Savepoint savepoint = shop.stop();
             shop.restore(savepoint, shop.kafka(), Allowances.NONE);
@@ -120,7 +115,9 @@ class OpenMoveBugsTest {
 
             var _ = division.write(savepoint, Division.Part.ALL);
 
-            assertThat(store.list(folder)).as("the files after a second division").hasSameElementsAs(written);
+            assertThat(store.list(folder))
+                    .as("the files after a second division")
+                    .hasSameElementsAs(written);
         }
     }
 

@@ -1,12 +1,12 @@
 package dev.tidewater.sim;
 
 import static java.util.Objects.requireNonNull;
-import dev.tidewater.sim.cluster.Cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.Outcome;
+import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.util.Map;

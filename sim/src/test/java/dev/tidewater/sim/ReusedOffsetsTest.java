@@ -1,17 +1,16 @@
 package dev.tidewater.sim;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.tidewater.core.savepoint.Succession;
-import dev.tidewater.core.model.Reuse;
-import java.util.Set;
 import static dev.tidewater.sim.Shop.TEXT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.BridgeTime;
 import dev.tidewater.core.coordinator.losses.Recovery.KeepState;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Reuse;
 import dev.tidewater.core.savepoint.Allowances;
+import dev.tidewater.core.savepoint.Succession;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.world.Scheduler;
@@ -19,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /// New records count at offsets that a loss has freed, whatever was stored about the records that had them before.

@@ -1,7 +1,6 @@
 package dev.tidewater.sim;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.tidewater.sim.invariant.Standing;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -27,6 +26,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.invariant.Standing;
 import dev.tidewater.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;

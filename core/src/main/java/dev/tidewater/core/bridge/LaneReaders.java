@@ -50,7 +50,8 @@ public final class LaneReaders {
         }
         LogReader records = log.read(partition, offset, Log.Isolation.COMMITTED, seen);
         return layout.hasSourceTime(stage)
-                ? new SourceTimeReader(records, signer, lane, Math.min(layout.sourceTimeFrom(lane), rewinds.remadeForKeptFrom()))
+                ? new SourceTimeReader(
+                        records, signer, lane, Math.min(layout.sourceTimeFrom(lane), rewinds.remadeForKeptFrom()))
                 : records;
     }
 }

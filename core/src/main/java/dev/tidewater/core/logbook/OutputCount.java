@@ -1,13 +1,13 @@
 package dev.tidewater.core.logbook;
 
-import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.model.Layout;
-import dev.tidewater.core.model.LaneId;
-import java.util.ArrayList;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
+import java.util.ArrayList;
 import java.util.List;
 /// How many of a bin's records stand in a sink's partition, after an accepted loss. A record stands if it is the last
 /// one there with its incarnation, stage, bin and ordinal, and that ordinal is below the count.

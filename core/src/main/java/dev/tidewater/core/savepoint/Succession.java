@@ -1,6 +1,5 @@
 package dev.tidewater.core.savepoint;
 
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tidewater.core.model.Layout;
@@ -16,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 /// Where a job goes on in the topics that it takes over from the job of a savepoint.

@@ -1,6 +1,5 @@
 package dev.tidewater.node.job;
 
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -8,6 +7,7 @@ import dev.tidewater.core.log.Log;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.kafka.WriteOnceRecord;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;

@@ -48,7 +48,9 @@ public final class JobExtension {
                             .filter(topic -> !(former.containsKey(topic.name())
                                     && keepsEarly(wiring, topic)
                                     && topics.exists(topic.name())
-                                    && setup.inspect(topic, job.durability()).faults().isEmpty()))
+                                    && setup.inspect(topic, job.durability())
+                                            .faults()
+                                            .isEmpty()))
                             .toList());
             progress.accept(
                     "Creating the topics " + added.stream().map(Topic::name).toList());

@@ -1,10 +1,9 @@
 package dev.tidewater.node.job;
 
-import dev.tidewater.core.ledger.Rewinds;
-import dev.tidewater.core.model.Reuse;
-import java.util.Map;
-import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.coordinator.cluster.ClusterState;
+import dev.tidewater.core.ledger.Rewinds;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Reuse;
 import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.core.savepoint.SavepointSchedule;
@@ -13,6 +12,7 @@ import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.KafkaLog;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.UserError;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /// The job that has a restored one's name on its Kafka.

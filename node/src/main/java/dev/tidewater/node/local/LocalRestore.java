@@ -1,6 +1,5 @@
 package dev.tidewater.node.local;
 
-import dev.tidewater.node.job.RestoreUndoing;
 import static dev.tidewater.node.config.ConfigFile.ALL;
 import static java.util.stream.Collectors.toSet;
 
@@ -12,6 +11,7 @@ import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.job.JobCode;
 import dev.tidewater.node.job.JobRecord;
 import dev.tidewater.node.job.JobRestore;
+import dev.tidewater.node.job.RestoreUndoing;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;

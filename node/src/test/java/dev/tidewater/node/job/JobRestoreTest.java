@@ -1,8 +1,5 @@
 package dev.tidewater.node.job;
 
-import dev.tidewater.kafka.TopicIdentity;
-import dev.tidewater.node.Waits;
-import dev.tidewater.kafka.Durability;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -40,12 +37,15 @@ import dev.tidewater.core.table.TableProgress;
 import dev.tidewater.core.table.TableState;
 import dev.tidewater.core.table.TableUpdate;
 import dev.tidewater.kafka.BlockingLog;
+import dev.tidewater.kafka.Durability;
 import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.KafkaLog;
+import dev.tidewater.kafka.TopicIdentity;
 import dev.tidewater.kafka.TopicSetup;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
+import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.migration.OfflineSavepoint;
 import dev.tidewater.state.savepoint.Savepoint;
@@ -335,7 +335,8 @@ class JobRestoreTest {
         String url = save(config, first, "back-last", 0L, 1);
         Config next = config.with(Map.of("store", dir.resolve("back-2").toString()));
         JobRecord second = restore(url, next, Map.of());
-        assertThatThrownBy(() -> undo(url, next)).hasMessageContaining("has not taken the former job's own topics back");
+        assertThatThrownBy(() -> undo(url, next))
+                .hasMessageContaining("has not taken the former job's own topics back");
 
         TopicSetup setup = new TopicSetup(kafka);
         JobRecord whole = withTopics(first, setup.create(layout, first.durability()));
@@ -430,7 +431,9 @@ class JobRestoreTest {
 
         assertThatThrownBy(() -> restore(url, config, Map.of("lanes", "2", "bins", "6")))
                 .hasMessageContaining("ahead-in cannot be used");
-        assertThat(restore(url, config, Map.of("lanes", "3", "bins", "6")).spec().lanes())
+        assertThat(restore(url, config, Map.of("lanes", "3", "bins", "6"))
+                        .spec()
+                        .lanes())
                 .isEqualTo(3);
     }
 

@@ -1,6 +1,5 @@
 package dev.tidewater.node.job;
 
-import dev.tidewater.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +21,7 @@ import dev.tidewater.kafka.TopicIdentity;
 import dev.tidewater.kafka.TopicSetup;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.state.store.CheckpointStore;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

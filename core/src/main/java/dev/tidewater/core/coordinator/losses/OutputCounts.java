@@ -8,7 +8,6 @@ import dev.tidewater.core.ledger.OutputStart;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.OutputCount;
-import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import java.util.ArrayList;

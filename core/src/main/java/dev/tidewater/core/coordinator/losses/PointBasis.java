@@ -1,6 +1,5 @@
 package dev.tidewater.core.coordinator.losses;
 
-import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.log.Log;
@@ -9,6 +8,7 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.resize.Splice;
 import java.util.Comparator;

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /// One layout's lanes that have state, as a [Pause] needs them.
 record PausingLanes(List<Lane> lanes) {
     /// A later savepoint holds the rejection, so the resize can begin again.
-    static final String REJECTED = "an input that broke the job was rejected meanwhile, and the two layouts may differ in that";
+    static final String REJECTED =
+            "an input that broke the job was rejected meanwhile, and the two layouts may differ in that";
 
     static PausingLanes of(Layout layout, Collection<Lane> all) {
         return new PausingLanes(all.stream()

@@ -298,7 +298,8 @@ public final class Cursor implements BinCursor, AutoCloseable {
     }
 
     private LogReader open(long offset) {
-        return LaneReaders.open(context.log(), context.layout(), context.signer(), lane, runner.rewinds(), offset, landmark());
+        return LaneReaders.open(
+                context.log(), context.layout(), context.signer(), lane, runner.rewinds(), offset, landmark());
     }
 
     /// Records come in batches with one stamp. Once a plain event has taken the lane to that time, those that follow it

@@ -47,7 +47,8 @@ final class Reforwarding implements AutoCloseable {
         this.upgrades = new Upgrades(context, runner, from.versions());
         this.announcements = new Announcements(runner.rewinds());
         this.stamps = new Stamps(context, lane, runner.rewinds(), quantum, from.distrustsStamps());
-        this.records = LaneReaders.open(context.log(), context.layout(), context.signer(), lane, runner.rewinds(), from.offset(), null);
+        this.records = LaneReaders.open(
+                context.log(), context.layout(), context.signer(), lane, runner.rewinds(), from.offset(), null);
         this.largestMs = from.latestMs();
     }
 
