@@ -21,6 +21,7 @@ final class DueRunner {
     }
 
     private static final int REHEARSED_ENTRIES = 256;
+    private static final int EARLY_AT_ONCE = 64;
     /// Sorting an entry, or producing output that is known, costs about this much less than running one.
     private static final int LIGHT_PER_ITEM = 4;
 
@@ -272,12 +273,15 @@ final class DueRunner {
     }
 
     /// Runs the timers up to `throughMs` that start with `prefix`, and keeps their output. Returns whether all have
-    /// run.
+    /// run. It runs only a few at a time, since the thread does nothing else meanwhile.
     boolean runEarly(Bin bin, Slice prefix, long throughMs) {
-        while (isPrepared(bin, throughMs)) {
+        for (int left = EARLY_AT_ONCE; isPrepared(bin, throughMs); left--) {
             Moment moment = firstWith(bin, prefix, throughMs);
             if (moment == null) {
                 return true;
+            }
+            if (left == 0) {
+                return false;
             }
             long timer = moment.firstWaiting(prefix);
             step.passesRows = bin.windows.nextMs() <= moment.timeMs;

@@ -284,15 +284,27 @@ final class Moment {
         return next > 0 && Entries.compare(entryIn(place), entryAt(next - 1)) <= 0;
     }
 
+    /// A key's timers run early in their order, so those that have are the first of its range.
     private long search(Slice prefix) {
-        int first = firstAfter(prefix, sorted);
-        for (int at = first; at < sorted && Entries.startsWith(entryAt(at), prefix); at++) {
-            if (earlyOutputIn(places[at]) == null
-                    && (at == first || Entries.compare(entryAt(at), entryAt(at - 1)) != 0)) {
-                return places[at];
+        int low = firstAfter(prefix, sorted);
+        for (int high = sorted, stride = 0; low < high; stride = Math.min(2 * stride + 1, sorted)) {
+            int probe = low + Math.min(stride, (high - low) / 2);
+            if (Entries.startsWith(entryAt(probe), prefix) && hasRunEarly(probe)) {
+                low = probe + 1;
+            } else {
+                high = probe;
             }
         }
-        return -1;
+        return low < sorted && Entries.startsWith(entryAt(low), prefix) ? places[low] : -1;
+    }
+
+    /// Of equal entries, only the first runs.
+    private boolean hasRunEarly(int position) {
+        int first = position;
+        while (first > next && Entries.compare(entryAt(first), entryAt(first - 1)) == 0) {
+            first--;
+        }
+        return earlyOutputIn(places[first]) != null;
     }
 
     /// See [Bin#touchTimerSlot].

@@ -93,6 +93,28 @@ class BinRunnerTest {
     }
 
     @Test
+    void anEventRunsOnlyAFewOfItsKeysTimersAtEachTry() {
+        List<String> seen = new ArrayList<>();
+        OneBin watched = new OneBin(0, ROOMY, in -> {
+            in.sink("echoes", Codecs.strings());
+            in.process("trail", new Trail()).filter(seen::add).sink("trails", Codecs.strings());
+        });
+        for (int tag = 1; tag <= 1_000; tag++) {
+            watched.applyInTurn(Event.of(1, "a", Integer.toString(-tag)));
+        }
+
+        Passing passing;
+        do {
+            seen.clear();
+            passing = watched.applyAhead(Event.of(15, "a", "0"));
+            assertThat(seen).hasSizeLessThan(100);
+        } while (passing != Passing.APPLIED);
+        assertThat(watched.outputs.get(TRAILS)).isEmpty();
+        watched.workOff(10);
+        assertThat(watched.outputs.get(TRAILS)).hasSize(1_000).doesNotHaveDuplicates();
+    }
+
+    @Test
     void aRehearsalStopsAtAColdCellInsteadOfFindingItAbsent() {
         List<String> seen = new ArrayList<>();
         OneBin watched = watching(seen);

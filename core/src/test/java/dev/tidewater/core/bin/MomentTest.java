@@ -63,6 +63,23 @@ class MomentTest {
         assertThat(moment.firstWaiting(bytes(4))).isNegative();
     }
 
+    /// Passing each one that has run, for each next one, would take hours.
+    @Test
+    void findsAMillionTimersOfOneKeyInTurn() {
+        int count = 1_000_000;
+        for (int tag = 0; tag < count; tag++) {
+            moment.add(Timers.entry(7, tag));
+        }
+        sort();
+
+        for (int tag = 0; tag < count; tag++) {
+            long place = moment.firstWaiting(Timers.prefix(7));
+            assertThat(place).isEqualTo(moment.place(tag));
+            moment.setEarlyOutput(place, new byte[0]);
+        }
+        assertThat(moment.firstWaiting(Timers.prefix(7))).isNegative();
+    }
+
     @Test
     void keepsEntriesOfAnySizeForAReaderThatTookThemEarlier() {
         Random random = new Random(1);
