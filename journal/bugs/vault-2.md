@@ -19,3 +19,15 @@
   The new epoch replaced the note, so the log took that batch, and the earlier ones were out of sequence for good.
 - **Fix.** When a batch with a new epoch finds a note, the note moves to sequence 0 of that epoch.
 - **Test.** `FirstBatchesTest`. In the script, 60 producers then had no time-out.
+
+## An idempotent librdkafka producer
+
+- **Found by** the outside check of that fix. 0.5.0 has it too: two of twelve producers stalled there.
+- **How it showed.** Two batches in flight were refused for good. The producer took a new epoch, kept a gap in its numbers, and got "not the leader" without end.
+- **Cause.** Only a transactional producer was ever told of a gap.
+- **Fix.** Any producer is told once three things hold. It has sent the batch again with no earlier one before it, so all earlier ones have ended. The batch lies ahead of the log's last.
+  And the broker has since applied all the metadata that most controllers had on their disks (`Freshness`), and still leads. So no successor can have had the missing batch, and no log has this one.
+  Unlike a lease, that proof comes after the repeat, so a pause cannot outdate it. The existing hook gets other arguments, and no further place in Kafka is changed.
+- **Not chosen.** Remembering which batch this broker refused does not help, since the gap is under a new epoch. Asking every replica for its end would stall while one is down.
+- **Cost.** A producer waits a few retries for the answer, and after a real loss it now gets the error that any Kafka gives. The broker reads its progress from Kafka's JMX metrics, so it stalls as before if those are turned off.
+- **Tests.** `SequenceGapsTest`, `PlainTopicTest`, and `refused-twice` in `experiments/fault-scripts/brokers`, which also runs with one broker down.

@@ -60,6 +60,7 @@ public final class BrokerMain {
             disk.caughtUp().confirm();
         }
         new Patrol(members, disk).start();
+        SequenceGaps.consult(disk, Freshness.start(members));
         List<String> words = new ArrayList<>(List.of(args));
         words.add("--override=" + LeaderlessMarkers.SETTING + "=true");
         if (controller(listeners).isPresent()) {

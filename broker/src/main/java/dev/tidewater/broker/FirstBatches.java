@@ -1,6 +1,7 @@
 package dev.tidewater.broker;
 
 import static java.lang.constant.ConstantDescs.CD_void;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.lang.classfile.instruction.ReturnInstruction;
@@ -9,6 +10,8 @@ import java.lang.constant.MethodTypeDesc;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
@@ -51,16 +54,27 @@ public final class FirstBatches {
                     .areturn());
 
     /// A request has either the topic's id and an empty name, or its name and the zero id.
-    private record Sender(long producer, Uuid topicId, String topic, int partition) {}
+    private record Sender(long producer, Uuid topicId, String topic, int partition) {
+        boolean mayBe(long producerId, TopicPartition name) {
+            return producer == producerId
+                    && partition == name.partition()
+                    && (topic.isEmpty() || topic.equals(name.topic()));
+        }
+    }
 
-    private record Note(short epoch, int sequence, long arrivedNs, boolean isRepeatInTransaction) {
+    /// A batch has come again, with no earlier one before it.
+    ///
+    /// @param topicId zero if the request gave the topic's name
+    /// @param sinceNs when it first did
+    record Repeat(Uuid topicId, boolean isTransactional, long sinceNs) {}
+
+    private record Note(short epoch, int sequence, long arrivedNs, @Nullable Repeat repeat) {
         boolean isOf(short producerEpoch, int baseSequence) {
             return epoch == producerEpoch && sequence == baseSequence;
         }
 
-        /// Sequences have 31 bits, and wrap.
         boolean precedes(RecordBatch batch) {
-            return epoch == batch.producerEpoch() && ((batch.baseSequence() - sequence) << 1) > 0;
+            return epoch == batch.producerEpoch() && isLater(batch.baseSequence(), sequence);
         }
     }
 
@@ -98,31 +112,37 @@ public final class FirstBatches {
                 if (batch != null && batch.hasProducerId()) {
                     UNLOGGED.compute(
                             new Sender(batch.producerId(), topic.topicId(), topic.name(), partition.index()),
-                            (_, noted) -> earliest(noted, batch, nowNs));
+                            (sender, noted) -> earliest(sender, noted, batch, nowNs));
                 }
             }
         }
     }
 
-    private static Note earliest(@Nullable Note noted, RecordBatch batch, long nowNs) {
+    private static Note earliest(Sender sender, @Nullable Note noted, RecordBatch batch, long nowNs) {
         if (noted != null && (noted.epoch() > batch.producerEpoch() || noted.precedes(batch))) {
             return noted;
         }
         if (noted != null && noted.epoch() < batch.producerEpoch()) {
             // The batches that waited have been numbered from 0, and a later one may arrive before them.
-            return new Note(batch.producerEpoch(), 0, nowNs, false);
+            return new Note(batch.producerEpoch(), 0, nowNs, null);
         }
-        boolean isRepeat = noted != null && noted.isOf(batch.producerEpoch(), batch.baseSequence());
-        return new Note(batch.producerEpoch(), batch.baseSequence(), nowNs, isRepeat && batch.isTransactional());
+        Repeat repeat = null;
+        if (noted != null && noted.isOf(batch.producerEpoch(), batch.baseSequence())) {
+            repeat = requireNonNullElse(noted.repeat(), new Repeat(sender.topicId(), batch.isTransactional(), nowNs));
+        }
+        return new Note(batch.producerEpoch(), batch.baseSequence(), nowNs, repeat);
     }
 
-    /// Whether a transactional producer has sent this batch again, with no earlier one before it. It then has none left
-    /// that could fill a gap.
-    static boolean isRepeatInTransaction(long producer, short epoch, int sequence) {
+    /// The repeats of such a batch. One that names its topic by id may be for another topic.
+    static Stream<Repeat> repeats(long producer, TopicPartition name, short epoch, int sequence) {
         return UNLOGGED.entrySet().stream()
-                .anyMatch(each -> each.getKey().producer() == producer
-                        && each.getValue().isOf(epoch, sequence)
-                        && each.getValue().isRepeatInTransaction());
+                .filter(each -> each.getKey().mayBe(producer, name) && each.getValue().isOf(epoch, sequence))
+                .flatMap(each -> Stream.ofNullable(each.getValue().repeat()));
+    }
+
+    /// Sequences have 31 bits, and wrap.
+    static boolean isLater(int sequence, int than) {
+        return ((sequence - than) << 1) > 0;
     }
 
     private static @Nullable RecordBatch first(MemoryRecords records) {

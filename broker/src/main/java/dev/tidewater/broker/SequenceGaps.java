@@ -1,7 +1,6 @@
 package dev.tidewater.broker;
 
 import static java.lang.constant.ConstantDescs.CD_int;
-import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_short;
 
 import java.io.IOException;
@@ -9,9 +8,13 @@ import java.lang.classfile.instruction.ThrowInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.List;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.storage.internals.log.ProducerStateEntry;
 import org.apache.kafka.storage.internals.log.RecordValidationException;
+import org.jspecify.annotations.Nullable;
 
 /// Has Kafka answer a batch that is out of sequence with "not the leader".
 ///
@@ -20,39 +23,72 @@ import org.apache.kafka.storage.internals.log.RecordValidationException;
 /// answers "not the leader" by sending the batch again as it is, so the true leader knows it for a repeat.
 /// See `journal/bugs/K2-7.md`.
 ///
-/// A transactional producer that comes back with the same batch is told the truth. It aborts rather than renumbers,
-/// and librdkafka's has no other way to get past a batch that was refused for good.
+/// A producer that comes back with the same batch, and no earlier one, has nothing left to fill the gap with, and
+/// librdkafka's waits until it is told so. A transactional one is told at once, since it aborts rather than renumbers.
+/// Any other is told once this broker is known to have led since, for then no log can have the batch.
 public final class SequenceGaps {
     private static final ClassDesc THROWN = ClassDesc.of(RuntimeException.class.getName());
+    private static final ClassDesc APPEND = KafkaPatch.type("ProducerAppendInfo");
+    private static final ClassDesc PARTITION = ClassDesc.of(TopicPartition.class.getName());
+    private static final ClassDesc LOGGED = KafkaPatch.type("ProducerStateEntry");
+
+    private record Sources(Disk disk, Freshness freshness) {}
+
+    private static volatile @Nullable Sources sources;
 
     private SequenceGaps() {}
 
     static void install() throws IOException, IllegalAccessException {
         KafkaPatch.install(
-                "ProducerAppendInfo",
+                APPEND.displayName(),
                 new KafkaPatch(
                         "checkSequence",
                         ThrowInstruction.class::isInstance,
                         4,
                         code -> code.aload(0)
-                                .invokevirtual(
-                                        KafkaPatch.type("ProducerAppendInfo"), "producerId", MethodTypeDesc.of(CD_long))
+                                .getfield(APPEND, "topicPartition", PARTITION)
+                                .aload(0)
+                                .getfield(APPEND, "currentEntry", LOGGED)
+                                .dup()
+                                .invokevirtual(LOGGED, "lastSeq", MethodTypeDesc.of(CD_int))
                                 .iload(1)
                                 .iload(2)
                                 .invokestatic(
                                         ClassDesc.of(SequenceGaps.class.getName()),
                                         "answer",
-                                        MethodTypeDesc.of(THROWN, THROWN, CD_long, CD_short, CD_int))
+                                        MethodTypeDesc.of(THROWN, THROWN, PARTITION, LOGGED, CD_int, CD_short, CD_int))
                                 .athrow()));
+    }
+
+    /// It comes before Kafka starts.
+    static void consult(Disk disk, Freshness freshness) {
+        sources = new Sources(disk, freshness);
     }
 
     /// Kafka throws this in place of `gap`. The wrapper has it send the message along, by whose first word Tidewater's
     /// own writer knows the true reason.
-    public static RuntimeException answer(RuntimeException gap, long producer, short epoch, int sequence) {
-        if (FirstBatches.isRepeatInTransaction(producer, epoch, sequence)) {
+    ///
+    /// @param logged what the log has of the producer
+    public static RuntimeException answer(
+            RuntimeException gap, TopicPartition partition, ProducerStateEntry logged, int lastSequence, short epoch, int sequence) {
+        // A batch from before the log's last one may be in the log, which remembers only five.
+        boolean isAhead = epoch > logged.producerEpoch() || FirstBatches.isLater(sequence, lastSequence);
+        if (FirstBatches.repeats(logged.producerId(), partition, epoch, sequence)
+                .anyMatch(repeat -> repeat.isTransactional() || (isAhead && hasLedSince(repeat, partition)))) {
             return gap;
         }
         return new RecordValidationException(
                 new NotLeaderOrFollowerException(Errors.forException(gap).name() + ": " + gap.getMessage()), List.of());
+    }
+
+    /// Kafka has just checked that this broker leads, by all that it knows.
+    private static boolean hasLedSince(FirstBatches.Repeat repeat, TopicPartition name) {
+        Sources known = sources;
+        return known != null
+                && known.freshness().isAfter(repeat.sinceNs())
+                && (repeat.topicId().equals(Uuid.ZERO_UUID)
+                        || known.disk()
+                                .holds(new Partition(
+                                        name.topic(), repeat.topicId().toString(), name.partition(), List.of())));
     }
 }

@@ -87,6 +87,9 @@ class PlainTopicTest {
         assertThat(produce(1).baseOffset()).isEqualTo(first + 1);
         assertThat(produce(2).baseOffset()).isEqualTo(first + 2);
         assertThat(produce(2).baseOffset()).isEqualTo(first + 2);
+
+        // Nothing fills this gap, so the broker makes sure that it leads, and then says so.
+        Patience.await(() -> produce(4).errorCode() == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
     }
 
     private PartitionProduceResponse produce(int sequence) throws IOException {

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.errors.OutOfOrderSequenceException;
@@ -58,10 +62,43 @@ class SequenceGapsTest {
                 assertThatThrownBy(() -> append(log, inTransaction(3, 1)))
                         .isInstanceOf(OutOfOrderSequenceException.class);
 
-                append(log, idempotent(0));
-                for (int attempt = 0; attempt < 3; attempt++) {
-                    assertIsToComeAgain(log, idempotent(3)); // That producer would renumber it.
-                }
+                checkIdempotent(log, folder.resolveSibling(""));
+            }
+        }
+
+        /// Such a producer would renumber the batch. Two of three controllers answer, and one of them has 20 records.
+        private static void checkIdempotent(UnifiedLog log, Path dir) throws IOException {
+            List<Report> reports = new ArrayList<>(List.of(endingAt(10)));
+            AtomicLong applied = new AtomicLong(19);
+            Freshness freshness = new Freshness(3, () -> reports, applied::get);
+            SequenceGaps.consult(new Disk(List.of(dir), dir), freshness);
+            for (int sequence = 0; sequence < 8; sequence++) {
+                append(log, idempotent(sequence));
+            }
+            assertIsNeverTold(log, 9, freshness); // It may be cut off with a minority.
+            reports.add(endingAt(20));
+            assertIsNeverTold(log, 9, freshness); // The last record may depose it.
+
+            applied.set(20);
+            freshness.look();
+            assertIsToComeAgain(log, idempotent(10));
+            assertThatThrownBy(() -> append(log, idempotent(9))).isInstanceOf(OutOfOrderSequenceException.class);
+
+            append(log, idempotent(8));
+            for (int attempt = 0; attempt < 3; attempt++) {
+                assertIsToComeAgain(log, idempotent(11)); // The proof is older than this gap.
+            }
+            assertIsNeverTold(log, 1, freshness); // The log has it, though not among its last five.
+        }
+
+        private static Report endingAt(long offset) {
+            return new Report("ours", true, null, new LogEnd(offset, 1, 1, 0), 0, 1, Set.of());
+        }
+
+        private static void assertIsNeverTold(UnifiedLog log, int sequence, Freshness freshness) {
+            for (int attempt = 0; attempt < 4; attempt++) {
+                assertIsToComeAgain(log, idempotent(sequence));
+                freshness.look();
             }
         }
 
