@@ -14,5 +14,13 @@
 - **Fix.** `IndexLookups` compares each entry of `.index` and `.timeindex` that Kafka uses with its batch. On a mismatch Kafka reads from the segment's start.
   A segment's latest time is read when its log opens. Nothing near a batch shows a `.txnindex` entry to be right, so `AbortedEntries` has Kafka read those from memory.
 - **Cost.** One more small read for each lookup, and 34 to 68 bytes of heap for each aborted transaction in the logs. A start maps every time index. None of it was timed.
-- **What it trusts.** That a `.txnindex` and a segment's latest time do not change between a start's check and Kafka's opening of the log. A broker that waits for others makes that longer.
 - **Tests.** `RunningDamageTest`.
+
+## A `.txnindex` that goes bad as the broker starts
+
+- **Cause.** The copy in memory was read anew when Kafka opened the log. A broker that waits for others does that long after the check.
+- **Fix.** `Indexes` hands the bytes that it has checked to `AbortedEntries`. If the same file has others when Kafka opens it, they are written back. No further place in Kafka is changed.
+- **Cost.** The copies are in memory from the check on.
+- **Test.** `AbortedEntriesTest`, with a file that is zeroed and one that is cut short.
+- **Still open.** In that same span, a `.txnindex` that vanishes whole is not missed, since Kafka then opens nothing (`AbortedEntriesTest`). The last entry of a `.timeindex` is trusted too.
+  Checking again once Kafka has opened the log would read every log a third time, and Kafka's recovery rightly changes these files in between. That was not built.

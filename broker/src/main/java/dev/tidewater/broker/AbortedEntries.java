@@ -16,10 +16,13 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.utils.Utils;
 
 /// Has Kafka read each `.txnindex` from a copy in memory, so that a file which goes bad is not believed. [Indexes] has
 /// it rebuilt at the next start. Kafka takes the file's length from its channel's position, so a cut needs no change.
+///
+/// The copy begins as the very bytes that [Indexes] has checked, since a broker may wait long before Kafka runs.
 public final class AbortedEntries {
     private static final ClassDesc SELF = ClassDesc.of(AbortedEntries.class.getName());
     private static final ClassDesc UTILS = ClassDesc.of(Utils.class.getName());
@@ -29,6 +32,12 @@ public final class AbortedEntries {
     private static final ClassDesc OPTIONS =
             ClassDesc.of(OpenOption.class.getName()).arrayType();
     private static final Map<FileChannel, AbortedEntries> COPIES = Collections.synchronizedMap(new WeakHashMap<>());
+
+    /// @param inode tells the file from one that Kafka's compaction puts in its place
+    private record Checked(Object inode, byte[] bytes) {}
+
+    /// The files that Kafka has yet to open.
+    private static final Map<Path, Checked> CHECKED = new ConcurrentHashMap<>();
 
     private byte[] bytes;
 
@@ -50,9 +59,28 @@ public final class AbortedEntries {
         return new KafkaPatch("", KafkaPatch.calls(owner, method), 1, code -> code.invokestatic(SELF, method, type));
     }
 
+    static void onChecked(Path file, byte[] bytes) throws IOException {
+        if (Files.exists(file)) {
+            CHECKED.put(file.toAbsolutePath(), new Checked(inode(file), bytes));
+        }
+    }
+
+    private static Object inode(Path file) throws IOException {
+        return Files.getAttribute(file, "unix:ino");
+    }
+
     public static FileChannel open(Path file, OpenOption... options) throws IOException {
+        Checked checked = CHECKED.remove(file.toAbsolutePath());
+        byte[] bytes = new byte[0];
+        if (Files.exists(file)) {
+            bytes = Files.readAllBytes(file);
+            if (checked != null && checked.inode().equals(inode(file)) && !Arrays.equals(bytes, checked.bytes())) {
+                bytes = checked.bytes();
+                Files.write(file, bytes);
+            }
+        }
         FileChannel channel = FileChannel.open(file, options);
-        COPIES.put(channel, new AbortedEntries(Files.readAllBytes(file)));
+        COPIES.put(channel, new AbortedEntries(bytes));
         return channel;
     }
 

@@ -61,7 +61,8 @@ final class Indexes {
         ByteBuffer timeIndex = read(beside(segment, LogFileUtils.TIME_INDEX_FILE_SUFFIX));
         Set<ByteBuffer> times = entries(timeIndex, TIME_BYTES);
         long latest = RecordBatch.NO_TIMESTAMP;
-        ByteBuffer aborted = read(beside(segment, LogFileUtils.TXN_INDEX_FILE_SUFFIX));
+        Path txnIndex = beside(segment, LogFileUtils.TXN_INDEX_FILE_SUFFIX);
+        ByteBuffer aborted = read(txnIndex);
         boolean sound = true;
         int position = 0;
         try (Batches batches = LogFiles.open(segment, 0)) {
@@ -92,6 +93,8 @@ final class Indexes {
             // A rebuild deletes the producers' snapshots, and after a clean stop Kafka would not make up for them.
             Disk.delete(cleanStop(files.dir()));
             Disk.delete(index);
+        } else {
+            AbortedEntries.onChecked(txnIndex, aborted.array());
         }
         return true;
     }
