@@ -61,6 +61,15 @@ Two disks that both go back unseen remain, as [an assumption](../fault-model.md)
 - **Cost.** Three small requests a second from each controller, and one synced file when a controller goes away.
 - **Tests.** `LostDiskTest.aFormerLeadersOldDiskIsMarkedAfterTheElectionAndHeals` and `LastSeenTest`.
 
+## An old disk of a broker that is no controller
+
+- **Cause.** Kafka does not sync such a broker's copy of the metadata, so a short one proved nothing, and the broker was exempt from every rule.
+- **Fix.** Each controller asks those brokers once a second to sync their copies and say where they end. `LastSeen` remembers that as it does for controllers, and a disk that ends earlier is marked as old.
+  A broker answers only once it has been admitted, so an old disk cannot lower the mark before it is judged. One of an earlier release does not answer, and stays exempt.
+- **Not chosen.** Judging it by its registration would mark a sound disk after a power cut.
+- **Cost.** Three small requests and syncs a second for each broker beyond the third.
+- **Test.** `LostDiskTest.theOldDiskOfABrokerThatIsNoControllerIsMarkedAndHeals`.
+
 ## What no rule can see
 
 The argument about two snapshots was checked again, and it holds only if no other disk is later. Let C stop at T, let A and B acknowledge a record, and give both their disks of T.

@@ -94,7 +94,7 @@ final class Admission {
         keepLack(quorum.reached().judge(members.self(), members.voters(), door.report()));
         for (Reached seen :
                 Poll.each(members.voterIds(), id -> members.peer(id).lastSeen()).values()) {
-            keepLack(seen.judge(members.self(), members.voters(), door.report()));
+            keepLack(seen.judge(members.self(), members.ids().size(), door.report()));
         }
         format(view.clusterId());
         // The marker would have Kafka count on this disk, which may have lost records since.

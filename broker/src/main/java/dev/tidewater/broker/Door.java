@@ -155,6 +155,7 @@ final class Door implements Closeable {
             case PARTITIONS -> wire.sendJson(disk.metadata().partitions());
             case REACHED -> wire.sendJson(new Reached(disk.metadata().reached()));
             case LAST_SEEN -> wire.sendJson(lastSeen.reached());
+            case SYNCED -> wire.sendJson(admitted ? disk.metadata().sync() : -1);
             case ENDS -> wire.sendJson(disk.ends(question.partitions()));
             case BATCHES -> {
                 if (!hasPeers) {

@@ -9,9 +9,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 
-/// Remembers how far each controller's copy of the metadata reached, which Kafka forgets at every election.
+/// Remembers how far each broker's copy of the metadata reached, which Kafka forgets at every election.
 ///
-/// It is written to the disk once a controller is seen to stand still, so a sound cluster writes nothing.
+/// It is written to the disk once a broker is seen to stand still, so a sound cluster writes nothing.
 final class LastSeen {
     static final String FILE = "tidewater-last-seen";
 
@@ -36,11 +36,15 @@ final class LastSeen {
         return seen;
     }
 
-    /// Only what is committed counts, since a sound controller may yet cut off the rest.
-    void observe(Quorum quorum) throws IOException {
+    /// Only what is committed counts, since a sound broker may yet cut off the rest.
+    ///
+    /// @param others the synced ends of the brokers that are no controllers, or -1
+    void observe(Quorum quorum, Map<Integer, Long> others) throws IOException {
         Reached before = seen;
         Map<Integer, Long> now = new TreeMap<>(before.offsets());
-        quorum.ends().forEach((id, end) -> {
+        Map<Integer, Long> ends = new TreeMap<>(others);
+        ends.putAll(quorum.ends());
+        ends.forEach((id, end) -> {
             long held = Math.min(end, quorum.committed()) - 1;
             if (held >= 0) {
                 now.put(id, held);

@@ -37,6 +37,11 @@ record Members(int self, int voters, List<InetSocketAddress> brokers, List<InetS
         return ids().subList(0, voters);
     }
 
+    /// The brokers that are no controllers.
+    List<Integer> otherIds() {
+        return ids().subList(voters, brokers.size());
+    }
+
     Peer peer(int id) {
         return new Peer(doors.get(id));
     }

@@ -27,6 +27,7 @@ import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.metadata.BrokerRegistrationFencingChange;
 import org.apache.kafka.metadata.LeaderConstants;
 import org.apache.kafka.metadata.MetadataRecordSerde;
@@ -35,6 +36,7 @@ import org.apache.kafka.raft.FileQuorumStateStore;
 import org.apache.kafka.server.common.KRaftVersion;
 import org.apache.kafka.snapshot.SnapshotPath;
 import org.apache.kafka.snapshot.Snapshots;
+import org.apache.kafka.storage.internals.log.LogFileUtils;
 
 /// One broker's copy of Kafka's metadata: a snapshot, if there is one yet, and the log after it.
 record MetadataLog(LogFiles files) {
@@ -51,6 +53,16 @@ record MetadataLog(LogFiles files) {
                 .filter(snapshot -> snapshot.offset() > 0)
                 .filter(snapshot -> end.batchEpoch() == LogEnd.NO_EPOCH || snapshot.isAheadOf(end))
                 .orElse(end);
+    }
+
+    /// Returns an offset before which all is on the disk. Kafka syncs only a controller's copy.
+    long sync() throws IOException {
+        long end = end().offset();
+        for (Path segment : files.files(LogFileUtils.LOG_FILE_SUFFIX)) {
+            Utils.flushFileIfExists(segment);
+        }
+        Utils.flushDir(files.dir());
+        return end;
     }
 
     /// Throws if a batch is bad, other than at the log's very end, or if a snapshot is cut short.

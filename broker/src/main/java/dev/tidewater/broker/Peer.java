@@ -48,6 +48,11 @@ record Peer(InetSocketAddress door) {
         return askReached(Kind.LAST_SEEN);
     }
 
+    /// Has it sync its copy of the metadata, and returns where that ends. It is -1 until the broker has been admitted.
+    long syncedEnd() throws IOException {
+        return ask(new Question(Kind.SYNCED, List.of(), 0), Wire.PROMPTLY, Long.class);
+    }
+
     private Reached askReached(Kind kind) throws IOException {
         try {
             return ask(new Question(kind, List.of(), 0), READING, Reached.class);

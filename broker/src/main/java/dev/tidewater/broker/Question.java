@@ -16,7 +16,8 @@ record Question(Kind kind, List<Partition> partitions, long offset, Set<Integer>
         WAIVE,
         REACHED,
         /// For what [LastSeen] remembers.
-        LAST_SEEN
+        LAST_SEEN,
+        SYNCED
     }
 
     Question(Kind kind, List<Partition> partitions, long offset) {

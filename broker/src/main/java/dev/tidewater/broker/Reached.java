@@ -6,9 +6,11 @@ import java.util.Map;
 ///
 /// @param offsets for each broker, one that its copy of the metadata is known to have held
 record Reached(Map<Integer, Long> offsets) {
-    /// The report, with a lack if its disk is older than that. Only a controller syncs its copy of the metadata.
-    Report judge(int broker, int voters, Report report) {
-        boolean isOld = broker < voters && report.metadata().offset() <= offsets.getOrDefault(broker, -1L);
+    /// The report, with a lack if its disk is older than that.
+    ///
+    /// @param synced how many of the first brokers had synced what they held. Only a controller does so unasked
+    Report judge(int broker, int synced, Report report) {
+        boolean isOld = broker < synced && report.metadata().offset() <= offsets.getOrDefault(broker, -1L);
         return isOld && report.lack() == null
                 ? new Report(
                         report.clusterId(),

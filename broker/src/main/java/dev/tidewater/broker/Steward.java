@@ -48,7 +48,7 @@ final class Steward {
             // On a thread of its own, since the other calls hang while there is no quorum.
             Stall stall = new Stall(disk);
             repeat(() -> stall.observe(KafkaCalls.quorum(members.doors().get(members.self()))));
-            repeat(this::watchControllers);
+            repeat(this::watchCopies);
         }
     }
 
@@ -56,10 +56,10 @@ final class Steward {
         Routine.start("tidewater-steward", INTERVAL, task);
     }
 
-    private void watchControllers() throws IOException {
+    private void watchCopies() throws IOException {
         Optional<Quorum> quorum = KafkaCalls.latestQuorum(members);
         if (quorum.isPresent()) {
-            lastSeen.observe(quorum.get());
+            lastSeen.observe(quorum.get(), Poll.each(members.otherIds(), id -> members.peer(id).syncedEnd()));
         }
     }
 

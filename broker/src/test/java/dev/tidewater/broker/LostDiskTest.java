@@ -52,25 +52,25 @@ class LostDiskTest {
 
     @BeforeEach
     void start() throws Exception {
-        found(dir, Map.of());
+        found(dir, 3, Map.of());
     }
 
     private void foundAnew(Duration fetchTimeout) throws Exception {
         brokers.close();
         found(
                 dir.resolve("anew"),
-                Map.of("controller.quorum.fetch.timeout.ms", Long.toString(fetchTimeout.toMillis())));
+ 3,                Map.of("controller.quorum.fetch.timeout.ms", Long.toString(fetchTimeout.toMillis())));
     }
 
-    private void found(Path folder, Map<String, String> settings) throws Exception {
-        brokers = LocalBrokers.start(folder, 3, settings);
+    private void found(Path folder, int count, Map<String, String> settings) throws Exception {
+        brokers = LocalBrokers.start(folder, count, settings);
         try (Admin admin = Admin.create(client())) {
-            await(() -> admin.describeCluster().nodes().get().size() == 3);
-            for (int id = 0; id < 3; id++) {
+            await(() -> admin.describeCluster().nodes().get().size() == count);
+            for (int id = 0; id < count; id++) {
                 Path own = brokers.broker(id).dir();
                 await(() -> !LocalBroker.isLacking(own));
             }
-            NewTopic topic = new NewTopic(TOPIC, Map.of(0, List.of(0, 1, 2))).configs(Map.of("flush.messages", "1"));
+            NewTopic topic = new NewTopic(TOPIC, Map.of(0, List.of(count - 3, count - 2, count - 1))).configs(Map.of("flush.messages", "1"));
             admin.createTopics(List.of(topic)).all().get();
         }
     }
@@ -183,6 +183,26 @@ class LostDiskTest {
         Files.move(dir.resolve("old"), data(former));
         assertThat(isMarkedAtItsStart(former)).as("the old disk is marked").isTrue();
         await(() -> !LocalBroker.isLacking(brokers.broker(former).dir()));
+        assertThat(read()).isEqualTo(acknowledged);
+    }
+
+    @Test
+    void theOldDiskOfABrokerThatIsNoControllerIsMarkedAndHeals() throws Exception {
+        brokers.close();
+        found(dir.resolve("anew"), 4, Map.of());
+        write();
+        brokers.kill(3);
+        assertThat(isMarkedAtItsStart(3)).as("a whole disk is marked").isFalse();
+        await(() -> KafkaCalls.view(clients(3)).isInSync(3));
+        copyToOld(3);
+        long copied = new Peer(doors().get(3)).report().metadata().offset();
+        write();
+        await(() -> new Peer(doors().get(0)).lastSeen().offsets().getOrDefault(3, 0L) >= copied);
+        brokers.kill(3);
+        Utils.delete(data(3).toFile());
+        Files.move(dir.resolve("old"), data(3));
+        assertThat(isMarkedAtItsStart(3)).as("the old disk is marked").isTrue();
+        await(() -> !LocalBroker.isLacking(brokers.broker(3).dir()));
         assertThat(read()).isEqualTo(acknowledged);
     }
 
