@@ -9,6 +9,9 @@ Kafka sends a log's bytes to readers unchecked, and a batch's checksum covers ne
 | What then? | Log a warning | The batch would still be served. |
 | | Mend the file from a peer | It would be a second way to heal, and would race with Kafka's own writes. Not built. |
 | | End the process | Chosen. The others lead at once, and the next start sets the log aside. A lone broker waits for its operator. |
+| What does a lane do before that? | Ask the leader until it has stopped | That can take a whole round. |
+| | Read the batch from a follower | Chosen (`StandIn`). |
+| | Do so at every hole too | Built and undone: it [hid holes in sinks](bugs/late-1.md#still-open). |
 | What shows an offset that changes within a gap? | A sum that the cleaner writes | It needs a new patch, and misses what a follower copies. Not built. |
 | | The other brokers' copies | Each compacts at its own time, and a lone broker has none. Not built. |
 | | A sum that each reading leaves for the next | Chosen (`OffsetSums`). It counts only for the same inode and the same checksums, so nothing has to keep it up to date. |

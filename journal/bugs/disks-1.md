@@ -9,3 +9,5 @@
   Segments before the recovery point's are checked since [late-1](late-1.md).
 - **Cost.** Comparing a log reads its last segment whole, after a clean stop too. Each start reads the whole metadata log.
 - **Tests.** `DamagedLogTest.aLogEndsWhereKafkaWillCutIt` and `aBadBitInTheMetadataLogIsDamage`.
+
+What is left of damage under a running broker is in [late-1](late-1.md#still-open).

@@ -19,7 +19,22 @@
 - **Fix.** `Patrol` reads every topic's log over and over, and ends the process at a bad batch. `OffsetSums` notes a sum of each segment's offsets, by which the next reading finds one that has changed within a gap.
   A job's reader also refuses two batches that overlap, so it takes no record under a raised offset if the next batch comes in the same fetch. [The design](../running-damage.md) has the options and the cost.
 - **Tests.** `SubtleDamageTest`, `FetchedRecordsTest.neitherOfTwoBatchesThatOverlapIsTaken`, and `bad-batch` in `experiments/fault-scripts/brokers`.
-- **Still open.** Kafka serves the batch until the patrol reaches it (`OpenBrokerBugsTest`). An offset that changes within a gap before a compacted segment's first reading passes.
-  So does a gap that Kafka cuts into a compacted log by a bad offset, before the patrol has come. A lane that has met a bad batch stays stopped until its worker is restarted, as it always did.
-  The script first started the job within that window, and failed: the lane stopped, and after the worker's restart the job reported a loss, although two brokers had the records.
-  That scene still fails, and is kept as `EARLY=1`. By default the job starts once the broker has healed.
+
+## A lane that meets the batch first
+
+- **How it showed.** `bad-batch` started the job before the patrol had come. The lane stopped, and after its worker's restart the job reported a loss, although two brokers had the records.
+- **Cause.** A reader asked only the leader, and gave up after three damaged answers. It also compared its landmark with a batch whose offset it had not checked.
+- **Fix.** After an answer that shows damage, the reader turns to the in-sync followers (`StandIn`), and returns once one has brought records. Each broker must first show the reader's last batch, and nothing that a follower lacks is a loss.
+  The signs of damage are a bad checksum, two batches that overlap, and a batch that follows a gap and ends beyond the high watermark. They count for landmarks too.
+- **Cost.** One more pass over the headers of each fetch. A follower that does not answer costs 2 s. A reader stops after three damaged answers for each replica.
+- **Tests.** `StandInTest`, and `bad-batch`, whose job now always starts early and is never restarted.
+
+## Still open
+
+- **Kafka serves the batch to other consumers** until the patrol reaches it (`OpenBrokerBugsTest`). Kafka sends a file's bytes straight to the socket, so only a patch of its read path can prevent that. We decided against [further patches](../running-damage.md), so this is no true limit.
+- **A lowered offset or a changed epoch can pass for a loss,** as can a raised offset at the end of a fetch or a bad length. The leader's answer is then one that a real loss gives too. `StandInTest` pins the first two.
+  We built a second opinion: at any hole, a reader of committed records tried the followers before it believed the leader. The lane then got the batch with the lowered offset.
+  But `aHoleOnTheLeaderAloneIsALoss` failed, since the patrol of the sinks no longer saw a hole that their consumers do see. It was undone.
+  Giving it to lanes alone was not built. An accepted hole would be filled or not, by which followers answer, and two replays would differ.
+- **In a compacted log,** an offset that changes within a gap before the segment's first reading passes. So does a gap that Kafka cuts by a bad offset before the patrol has come.
+- **A lane stays stopped** until its worker restarts if every replica has the damage, as a lone broker does.

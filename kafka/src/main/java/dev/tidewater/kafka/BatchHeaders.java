@@ -39,6 +39,46 @@ final class BatchHeaders {
         return last < 0 ? null : landmark(fetched, last);
     }
 
+    /// The checksum leaves out a batch's offset. If it overlaps the next batch, either of the two may have gone bad.
+    static boolean overlapsNext(ByteBuffer fetched, int at, int end, int limit) {
+        return limit - end >= Long.BYTES && fetched.getLong(end) < nextOffset(fetched, at);
+    }
+
+    /// Where the last batch that follows a gap ends, or -1 if a fetch from that offset has no gap. If that is beyond
+    /// the high watermark, its offset has risen. Other batches may lie there, since a broker notes the watermark first.
+    static long endAfterGap(ByteBuffer fetched, long from) {
+        long found = -1;
+        long next = from;
+        for (int at = fetched.position(), end; (end = endOf(fetched, at)) > 0; at = end) {
+            boolean followsGap = fetched.getLong(at) > next;
+            next = nextOffset(fetched, at);
+            found = followsGap ? next : found;
+        }
+        return found;
+    }
+
+    /// Whether the first batch of a fetch from that offset is complete, and shows any sign of damage.
+    static boolean beginsDamaged(ByteBuffer fetched, long from, long highWatermark) {
+        int end = endOf(fetched, fetched.position());
+        return end > 0
+                && (first(fetched) == null
+                        || overlapsNext(fetched, fetched.position(), end, fetched.limit())
+                        || endAfterGap(fetched.duplicate().limit(end), from) > highWatermark);
+    }
+
+    /// The batches of a fetch up to the first one that ends at that offset. There has to be one.
+    static ByteBuffer upTo(ByteBuffer fetched, long offset) {
+        int at = fetched.position();
+        while (nextOffset(fetched, at) != offset) {
+            at = endOf(fetched, at);
+        }
+        return fetched.duplicate().limit(endOf(fetched, at));
+    }
+
+    private static long nextOffset(ByteBuffer fetched, int at) {
+        return fetched.getLong(at) + fetched.getInt(at + BatchFormat.LAST_OFFSET_DELTA) + 1;
+    }
+
     /// The ranges between two offsets that the batches of a fetch leave out.
     static List<Hole> holes(ByteBuffer fetched, Partition partition, long from, long to) {
         List<Hole> holes = new ArrayList<>();
@@ -48,7 +88,7 @@ final class BatchHeaders {
             if (base > next) {
                 holes.add(new Hole(partition, next, base));
             }
-            next = Math.max(next, base + fetched.getInt(at + BatchFormat.LAST_OFFSET_DELTA) + 1);
+            next = Math.max(next, nextOffset(fetched, at));
         }
         return holes;
     }

@@ -9,17 +9,17 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param connectionChanges how many of the connections that count have been opened or closed
 record Contact(@Nullable Broker leader, int leaderEpoch, int connectionChanges) {
-    static Contact ofFetches(Route route) {
-        return of(route, broker -> broker.fetch.changes());
+    /// @param source the leader, or its [StandIn]
+    static Contact ofFetches(Route route, @Nullable Broker source) {
+        return of(route, source, broker -> broker.fetch.changes());
     }
 
     /// An idle appender has no connection of its own, but every broker is asked for metadata in turn.
     static Contact ofAppends(Route route) {
-        return of(route, broker -> broker.produce.changes() + broker.express.changes() + broker.metadata.changes());
+        return of(route, route.leader, broker -> broker.produce.changes() + broker.express.changes() + broker.metadata.changes());
     }
 
-    private static Contact of(Route route, ToIntFunction<Broker> changes) {
-        Broker leader = route.leader;
+    private static Contact of(Route route, @Nullable Broker leader, ToIntFunction<Broker> changes) {
         return new Contact(leader, route.leaderEpoch, leader == null ? 0 : changes.applyAsInt(leader));
     }
 }

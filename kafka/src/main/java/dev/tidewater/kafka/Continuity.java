@@ -130,6 +130,12 @@ final class Continuity {
         trusted = asked;
     }
 
+    /// Has the next fetch ask about the landmark again, whatever its contact.
+    void distrust() {
+        question = Question.CONTENT;
+        trusted = null;
+    }
+
     /// Takes in batches that the reader has accepted.
     void onFetched(ByteBuffer fetched) {
         if (seen == null) {

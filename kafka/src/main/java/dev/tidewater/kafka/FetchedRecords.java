@@ -63,7 +63,9 @@ final class FetchedRecords {
                     break;
                 }
                 int end = at + BatchFormat.LEADER_EPOCH + length;
-                requireInOrder(view, at, end, limit);
+                if (BatchHeaders.overlapsNext(view, at, end, limit)) {
+                    throw new DamagedBatchException("two batches overlap at offset " + view.getLong(end));
+                }
                 addBatch(bytes, view, at, end, aborted);
                 at = end;
             }
@@ -74,14 +76,6 @@ final class FetchedRecords {
                 heldBytes += tail.fetchBytes;
                 fetches++;
             }
-        }
-    }
-
-    /// The checksum leaves out a batch's offset. If it overlaps the next batch, either of the two may have gone bad.
-    private static void requireInOrder(ByteBuffer view, int at, int end, int limit) {
-        if (limit - end >= Long.BYTES
-                && view.getLong(end) <= view.getLong(at) + view.getInt(at + BatchFormat.LAST_OFFSET_DELTA)) {
-            throw new DamagedBatchException("two batches overlap at offset " + view.getLong(end));
         }
     }
 

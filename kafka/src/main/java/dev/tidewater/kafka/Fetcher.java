@@ -154,7 +154,7 @@ final class Fetcher {
         KafkaReader first = due.getFirst();
         List<KafkaReader> group = new ArrayList<>(List.of(first));
         for (KafkaReader reader : ready) {
-            if (Objects.equals(reader.route.leader, first.route.leader)
+            if (Objects.equals(reader.standIn.broker(), first.standIn.broker())
                     && reader.isolation == first.isolation
                     && reader.isProbe == first.isProbe
                     && reader.hasCaughtUp() == first.hasCaughtUp()
@@ -182,7 +182,7 @@ final class Fetcher {
 
     private void send(List<KafkaReader> group) {
         KafkaReader first = group.getFirst();
-        Broker broker = Objects.requireNonNull(first.route.leader);
+        Broker broker = Objects.requireNonNull(first.standIn.broker());
         Connection connection = broker.fetch.free();
         if (connection == null) {
             return;
@@ -278,6 +278,10 @@ final class Fetcher {
     void onRetry(Route route, Errors error) {
         network.warn("fetch from " + route.partition + ": " + Api.describe(error));
         routes.refreshSoon();
+    }
+
+    void onDamage(Route route, @Nullable Broker source) {
+        network.warn("fetch from " + route.partition + ": the broker at " + source + " has a damaged batch");
     }
 
     void onGap() {

@@ -20,6 +20,7 @@ import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
 
 /// One reader: what it has fetched, whether it wants more, and what its leader's answers mean.
@@ -29,7 +30,7 @@ final class KafkaReader implements LogReader {
     private static final int SMALL_BYTES = 32 << 10;
     /// While there is room it fetches this far ahead, so that a caller who waits for a cold cell can see what follows.
     private static final int AHEAD_BYTES = 512 << 10;
-    /// Damage on the way passes. Damage that comes back this often is in the log.
+    /// Damage on the way passes. Damage that comes back this often from each replica is in the log.
     private static final int MAX_DAMAGED_FETCHES = 3;
     /// Enough for a usual batch. A larger one comes when its partition is the first of a request.
     private static final int PROBE_BYTES = 16 << 10;
@@ -43,6 +44,7 @@ final class KafkaReader implements LogReader {
     final Route route;
     final Isolation isolation;
     final Continuity continuity;
+    final StandIn standIn;
     final boolean isProbe;
     boolean isInBacklog;
 
@@ -89,6 +91,7 @@ final class KafkaReader implements LogReader {
         this.isolation = isolation;
         this.records = records;
         this.continuity = continuity;
+        this.standIn = new StandIn(route, time);
         this.isProbe = isProbe;
         this.fetcher = fetcher;
         this.time = time;
@@ -233,7 +236,8 @@ final class KafkaReader implements LogReader {
             return null;
         }
         rangeCheck = null;
-        return time.reached(notBeforeNs) ? route.target() : null;
+        standIn.step();
+        return time.reached(notBeforeNs) && route.target() != null ? standIn.broker() : null;
     }
 
     private void explain(Unexplained empty) {
@@ -299,7 +303,7 @@ final class KafkaReader implements LogReader {
                 .setCurrentLeaderEpoch(askedLeaderEpoch)
                 .setFetchOffset(records.fetchOffset())
                 .setPartitionMaxBytes(isProbe ? PROBE_BYTES : maxBytes);
-        askedOffset = continuity.adapt(fetch, Contact.ofFetches(route)).fetchOffset();
+        askedOffset = continuity.adapt(fetch, Contact.ofFetches(route, standIn.broker())).fetchOffset();
         return fetch;
     }
 
@@ -334,12 +338,14 @@ final class KafkaReader implements LogReader {
         Landmark seen = continuity.seen();
         if (closed || gap != null) {
             return false;
-        } else if (error == Errors.OFFSET_OUT_OF_RANGE) {
+        } else if (error == Errors.OFFSET_OUT_OF_RANGE && !standIn.isOn()) {
             rangeCheck = fetcher.checkRange(
                     route, askedOffset, seen == null ? Landmark.reached(askedOffset - 1) : seen, askedLeaderEpoch);
         } else if (error != Errors.NONE) {
             fetcher.onRetry(route, error);
             onLost();
+        } else if (standIn.isOn()) {
+            return onStandInsAnswer(answer, seen);
         } else if (!isBare || endOf(answer) <= askedOffset) {
             return interpret(answer, isBare);
         } else {
@@ -349,6 +355,16 @@ final class KafkaReader implements LogReader {
             }
             unexplained = new Unexplained(answer, fetcher.localStart(route));
         }
+        return false;
+    }
+
+    private boolean onStandInsAnswer(PartitionData answer, @Nullable Landmark seen) {
+        if (seen == null || !continuity.isAsking()) {
+            return accept(answer);
+        } else if (FetchResponse.recordsSize(answer) > 0) {
+            return judge(answer, seen, false);
+        }
+        onLost();
         return false;
     }
 
@@ -369,8 +385,16 @@ final class KafkaReader implements LogReader {
 
     /// Returns whether the reader may go on.
     private boolean judge(PartitionData answer, Landmark seen, boolean isBare) {
-        if (continuity.showsLoss(answer, seen, isBare ? endOf(answer) : -1)) {
-            stop(new RewoundException(new Sighting(route.partition, seen)));
+        if (answer.records() instanceof MemoryRecords batches
+                && BatchHeaders.beginsDamaged(batches.buffer(), askedOffset, answer.highWatermark())) {
+            avoid(answer);
+        } else if (continuity.showsLoss(answer, seen, isBare ? endOf(answer) : -1)) {
+            if (standIn.isOn()) {
+                continuity.distrust();
+                avoid(answer);
+            } else {
+                stop(new RewoundException(new Sighting(route.partition, seen)));
+            }
         } else if (continuity.isAsking()) {
             restUntil(time.nowNs() + (answer.highWatermark() > seen.offset() ? MS : RETRY_NS));
         } else {
@@ -378,6 +402,12 @@ final class KafkaReader implements LogReader {
             return true;
         }
         return false;
+    }
+
+    private void avoid(PartitionData damaged) {
+        fetcher.onDamage(route, standIn.broker());
+        standIn.onBadAnswer(endOf(damaged));
+        onLost();
     }
 
     private long endOf(PartitionData answer) {
@@ -388,13 +418,14 @@ final class KafkaReader implements LogReader {
         long before = records.fetchOffset();
         boolean committed = isolation == Isolation.COMMITTED;
         answerDueNs = Long.MAX_VALUE;
-        end = endOf(answer);
+        end = standIn.logEnd(endOf(answer));
         if (end >= withheldEnd || answer.highWatermark() < withheldEnd) {
             withheldEnd = answer.highWatermark();
             withheldNs = answeredNs;
         }
         if (answer.records() instanceof MemoryRecords batches && batches.sizeInBytes() > 0) {
             take(
+                    answer,
                     committed ? withoutDoubtfulTransactions(batches.buffer()) : batches.buffer(),
                     committed
                             ? new AbortedTransactions(
@@ -429,19 +460,26 @@ final class KafkaReader implements LogReader {
         return plain;
     }
 
-    private void take(ByteBuffer batches, @Nullable AbortedTransactions aborted) {
+    private void take(PartitionData answer, ByteBuffer batches, @Nullable AbortedTransactions aborted) {
         long next = records.fetchOffset();
         try {
+            if (BatchHeaders.endAfterGap(batches, next) > answer.highWatermark()) {
+                throw new DamagedBatchException("a batch lies beyond the log's end");
+            }
             records.add(unshared(batches), aborted);
             noteHoles(batches, next);
             continuity.onFetched(batches);
             damagedFetches = 0;
+            standIn.finish();
         } catch (DamagedBatchException e) {
             noteHoles(batches, next);
-            if (++damagedFetches == MAX_DAMAGED_FETCHES) {
+            if (records.fetchOffset() > next) {
+                continuity.onFetched(BatchHeaders.upTo(batches, records.fetchOffset()));
+            }
+            if (++damagedFetches >= MAX_DAMAGED_FETCHES * Math.max(1, route.inSync.size())) {
                 onDamaged(e);
             }
-            onLost();
+            avoid(answer);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tidewater.kafka;
 
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -58,6 +59,12 @@ final class ScriptedBroker implements AutoCloseable {
     volatile Map<ApiKeys, Integer> newest = Map.of();
     /// Its one record, at offset 0, is in remote storage. Like Kafka 3.7, it reads that only within the fetch's wait.
     volatile int remoteReadMs;
+
+    /// If it has any, it serves these batches instead, which have one record each.
+    volatile List<byte[]> batches = List.of();
+
+    /// How many more offsets than batches its log has.
+    volatile int missingBatches;
 
     /// The brokers whose sessions have ended, which Kafka no longer lists.
     volatile Set<Integer> fenced = Set.of();
@@ -157,9 +164,31 @@ final class ScriptedBroker implements AutoCloseable {
     }
 
     private ApiMessage fetch(FetchRequestData request) {
+        long offset = request.topics().getFirst().partitions().getFirst().fetchOffset();
+        return new FetchResponseData()
+                .setResponses(List.of(new FetchResponseData.FetchableTopicResponse()
+                        .setTopicId(TOPIC_ID)
+                        .setPartitions(List.of(batches.isEmpty() ? remote(request) : local(batches, offset)))));
+    }
+
+    /// Like Kafka, it searches by the offsets in the batches, and ends by its own count.
+    private FetchResponseData.PartitionData local(List<byte[]> log, long offset) {
+        int end = log.size() + missingBatches;
+        ByteArrayOutputStream served = new ByteArrayOutputStream();
+        log.stream()
+                .dropWhile(batch -> offset >= end || ByteBuffer.wrap(batch).getLong() < offset)
+                .forEach(served::writeBytes);
+        return new FetchResponseData.PartitionData()
+                .setErrorCode((offset > end ? Errors.OFFSET_OUT_OF_RANGE : Errors.NONE).code())
+                .setHighWatermark(end)
+                .setLastStableOffset(end)
+                .setRecords(MemoryRecords.readableRecords(ByteBuffer.wrap(served.toByteArray())));
+    }
+
+    private FetchResponseData.PartitionData remote(FetchRequestData request) {
         boolean isRead = request.maxWaitMs() >= remoteReadMs
                 && request.topics().getFirst().partitions().getFirst().fetchOffset() == 0;
-        var partition = new FetchResponseData.PartitionData()
+        return new FetchResponseData.PartitionData()
                 .setHighWatermark(1)
                 .setLastStableOffset(1)
                 .setRecords(
@@ -167,10 +196,6 @@ final class ScriptedBroker implements AutoCloseable {
                                 ? MemoryRecords.withRecords(
                                         0, Compression.NONE, belief.epoch(), new SimpleRecord(1, new byte[] {7}))
                                 : MemoryRecords.EMPTY);
-        return new FetchResponseData()
-                .setResponses(List.of(new FetchResponseData.FetchableTopicResponse()
-                        .setTopicId(TOPIC_ID)
-                        .setPartitions(List.of(partition))));
     }
 
     private ApiMessage offsets(Belief now, ListOffsetsRequest request) {
