@@ -5,5 +5,6 @@
 - **Cause.** `Routes` took most brokers for the truth, but the controllers were with the other two. It went back to a deposed leader, whose log was short.
 - **Fix.** A lower leader epoch is believed only once every replica of the partition has said it. A reader starts from its landmark's epoch, so a new process does not ask a deposed leader either.
   A short log or a missing topic is confirmed by every broker that is listed as live.
-- **Cost.** A real loss is reported only when those brokers answer. Until then the bins wait, and the node's log names the brokers. `status` does not.
-- **Test.** `RoutesTest`.
+- **Cost.** A real loss is reported only when those brokers answer. Until then the bins wait, and `status` names the silent ones. A worker that waits so is evicted only if another reaches them.
+- **Why the wait stays.** The brokers that answer say the same whether the log is short or the silent ones have elected a leader with a longer one.
+- **Tests.** `RoutesTest`, and `DeposedLeaderTest.aShortLogIsNoLossWhileALiveBrokerIsSilentAndThatOneIsNamed`.

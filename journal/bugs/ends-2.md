@@ -10,4 +10,6 @@
 - **Second fix.** Each heartbeat names the live brokers that do not answer its writer, whether or not that has bins. After a stall, a worker gets no bins while it misses a broker that another worker reaches, unless no other can take them. A wait for a follower evicts a writer only if another worker reaches that follower.
 - **Rejected.** Keeping bins from every worker that misses a broker. In a shared Kafka the job may never need that one.
 - **Limits.** The first wait of about 22 s remains, since until then Kafka may yet drop the follower. A worker of release 0.5.0 names no brokers, and counts as reaching all.
+  A bridge cannot do without that follower's word, since it may be a successor with a record that only it has. Handing the bins over sooner would evict a sound worker whenever the others have yet to notice that a follower has died.
+  `DeposedLeaderTest.aLogThatNamesASilentFollowerDoesNotJustGoOnWaiting` is expected to fail.
 - **Tests.** `DeposedLeaderTest`, `HeartbeatsTest` and `BrokerTroubleTest`. `experiments/outside-check/restarts-and-queues.py RELEASE stay` keeps a real worker cut off, and fails without the second fix.

@@ -290,7 +290,7 @@ public final class KafkaLog implements Log, AutoCloseable {
 
     @Override
     public List<String> silentFollowers() {
-        return Stream.concat(offsets.silentFollowers().stream(), census.silent())
+        return Stream.of(offsets.silentFollowers().stream(), census.silent(), routes.awaitedBrokers().stream()).flatMap(addresses -> addresses)
                 .distinct()
                 .sorted()
                 .toList();

@@ -69,6 +69,7 @@ final class Routes {
     private long askedNs = -URGENT_INTERVAL_NS;
     private long dueNs;
     private long silentDueNs;
+    private long awaitsAllUntilNs;
 
     Routes(KafkaConfig config, Network network) {
         this.network = network;
@@ -168,7 +169,20 @@ final class Routes {
     /// Whether every live broker has answered a request sent after `timeNs`. Then a leader that is still in its route
     /// is not just one that has been cut off. Most brokers prove nothing: the controllers may be elsewhere.
     boolean confirmedSince(long timeNs) {
-        return !live.isEmpty() && silentSince(live.keySet(), timeNs).isEmpty();
+        boolean isConfirmed = !live.isEmpty() && silentSince(live.keySet(), timeNs).isEmpty();
+        if (!isConfirmed) {
+            onUnconfirmed();
+        }
+        return isConfirmed;
+    }
+
+    private void onUnconfirmed() {
+        awaitsAllUntilNs = time.nowNs() + SILENT_AFTER_NS;
+    }
+
+    /// The silent brokers, while a sign of a loss waits for their word.
+    List<String> awaitedBrokers() {
+        return time.nowNs() < awaitsAllUntilNs ? silentBrokers() : List.of();
     }
 
     /// See [dev.tidewater.core.log.Log#silentBrokers].
@@ -321,6 +335,7 @@ final class Routes {
             List<Integer> silent = silentSince(partition.replicaNodes(), settledNs);
             if (!silent.isEmpty() || partition.replicaNodes().isEmpty()) {
                 if (time.nowNs() > settledNs) {
+                    onUnconfirmed();
                     network.warn("%s: waiting for brokers %s, which may know of a later leader than the others"
                             .formatted(route.partition, silent));
                 }

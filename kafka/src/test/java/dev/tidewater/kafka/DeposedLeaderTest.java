@@ -2,8 +2,11 @@ package dev.tidewater.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.kafka.ScriptedBroker.Belief;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -111,6 +114,35 @@ class DeposedLeaderTest {
         assertThat(join(end)).isEqualTo(11);
         assertThat(log.stalledMs()).isZero();
         assertThat(log.silentFollowers()).isEmpty();
+    }
+
+    /// The silent one may know of a later leader, whose log is longer.
+    @Test
+    void aShortLogIsNoLossWhileALiveBrokerIsSilentAndThatOneIsNamed() throws IOException {
+        brokers.getFirst().batches = List.of(new byte[0]);
+        brokers.get(2).close();
+        LogReader reader = log.read(PARTITION, 50, Log.Isolation.COMMITTED);
+
+        log.await("its silence", Rig.TIMEOUT, () -> !log.silentBrokers().isEmpty());
+
+        assertThat(reader.peek()).isNull();
+        log.await("its name", Duration.ofSeconds(20), () -> !log.silentFollowers().isEmpty());
+        assertThat(log.silentFollowers()).containsExactly(brokers.get(2).address());
+        brokers.forEach(broker -> broker.fenced = Set.of(2));
+        log.await("the loss", Rig.TIMEOUT, () -> !log.landmarks().losses().isEmpty());
+    }
+
+    /// Kafka goes on listing the follower as alive and in sync, so this log alone is cut off from it.
+    @Test
+    @KnownBug(id = "ends-2", failsWith = "an end, or a stall that has another worker take over")
+    void aLogThatNamesASilentFollowerDoesNotJustGoOnWaiting() throws IOException {
+        brokers.get(2).close();
+        CompletableFuture<Long> end = log.leadersEnd(PARTITION);
+        log.await("the follower's name", Rig.TIMEOUT, () -> end.isDone() || !log.silentFollowers().isEmpty());
+
+        assertThat(end.isDone() || log.stalledMs() > 0)
+                .as("an end, or a stall that has another worker take over")
+                .isTrue();
     }
 
     /// Broker 2 would give the election away if it were asked for its metadata, which it is every third time.

@@ -117,7 +117,7 @@ public interface Log {
         return List.of();
     }
 
-    /// The addresses of the followers for which the proof of an end has waited some seconds.
+    /// The addresses of the brokers for which the proof of an end, or of a loss, has waited some seconds.
     default List<String> silentFollowers() {
         return List.of();
     }

@@ -135,7 +135,7 @@ public final class Heartbeats {
             problems.add(new WorkerMessage.Problem(null, BinSet.EMPTY, unconnected));
         }
         for (String address : context.log().silentFollowers()) {
-            String text = "it waits for the broker at " + address + ", an in-sync replica that does not answer it";
+            String text = "it waits for the broker at " + address + ", which does not answer it";
             problems.add(new WorkerMessage.Problem(null, BinSet.EMPTY, text));
         }
         context.log().withheldMs().forEach((partition, heldMs) -> {
