@@ -14,4 +14,4 @@ worker until somebody does. A home record of over 4 MiB, which took compression 
 
 For bridges, see [connectors-4](connectors-4.md).
 
-**Tests.** `StraysTest.oneSizeLimitHoldsInEveryLane`, `FetchedRecordsTest` and `TopicsTest`.
+**Tests.** `StraysTest.oneSizeLimitHoldsInEveryLane`, `FetchedRecordsTest` and `TopicsTest`, which also pins the stop.

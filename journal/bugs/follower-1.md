@@ -5,4 +5,4 @@
 - **Found by** the runs with [a slow broker](../slow-brokers.md#what-is-left-the-slow-follower).
 - **How it shows.** The broker loses its leaderships within seconds, but with a slow disk, scores still waited for up to 15 s. All output was right.
 - **Cause.** Kafka acknowledges a record only when every in-sync follower has it, and has no call that takes one out of that set without deleting its copy.
-- **Test.** None, since it shows only by timing. `bench G3-disk` misses its target for `after_p99_ratio`.
+- **Test.** `LeaderPlanTest.appendsDoNotWaitForASlowFollower` is expected to fail. It shows only that nothing takes the follower out. `bench G3-disk` misses its target for `after_p99_ratio`.

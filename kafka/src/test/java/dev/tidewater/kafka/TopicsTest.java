@@ -8,9 +8,12 @@ import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Topic;
+import dev.tidewater.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.Random;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.kafka.clients.admin.Config;
@@ -96,6 +99,20 @@ class TopicsTest extends OnSharedBrokers {
                     .value();
         }
         assertThat(limit).isEqualTo("4259840");
+    }
+
+    /// The source is as an earlier release made it, and no node has the right to raise its limit.
+    @Test
+    @KnownBug(id = "core-4", failsWith = "MESSAGE_TOO_LARGE")
+    void theCopyOfALargeMisplacedRecordDoesNotStopItsWriter() throws Exception {
+        brokers.admin
+                .createTopics(List.of(new NewTopic(name, 1, (short) 3)))
+                .all()
+                .get();
+        byte[] noise = new byte[3 << 19];
+        new Random(1).nextBytes(noise);
+
+        rig.write(rig.open(), new Partition(name, 0), Base64.getEncoder().encodeToString(noise));
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.tidewater.kafka.replicas;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,6 +53,15 @@ class LeaderPlanTest {
     void aPartitionThatAnOperatorHasMovedStaysThere() {
         assertThat(plan(new Replicas(List.of(3, 1, 2), 3, Set.of(1, 2, 3)), PROVEN, HOMES))
                 .isEqualTo(new LeaderPlan(NONE, NONE));
+    }
+
+    /// An append waits for every replica that is in sync.
+    @Test
+    @KnownBug(id = "follower-1", failsWith = "the replicas that appends wait for")
+    void appendsDoNotWaitForASlowFollower() {
+        List<Integer> order = plan(new Replicas(AWAY, 2, ALL), SLOW, HOMES).orders().getOrDefault(PARTITION, AWAY);
+
+        assertThat(order).as("the replicas that appends wait for").doesNotContain(1);
     }
 
     private static LeaderPlan plan(Replicas replicas, Verdict verdict, Map<Partition, List<Integer>> homes) {
