@@ -68,7 +68,11 @@ public final class FirstBatches {
     /// @param sinceNs when it first did
     record Repeat(Uuid topicId, boolean isTransactional, long sinceNs) {}
 
-    private record Note(short epoch, int sequence, long arrivedNs, @Nullable Repeat repeat) {
+    private record Note(
+            short epoch,
+            int sequence,
+            long arrivedNs,
+            @Nullable Repeat repeat) {
         boolean isOf(short producerEpoch, int baseSequence) {
             return epoch == producerEpoch && sequence == baseSequence;
         }
@@ -136,7 +140,8 @@ public final class FirstBatches {
     /// The repeats of such a batch. One that names its topic by id may be for another topic.
     static Stream<Repeat> repeats(long producer, TopicPartition name, short epoch, int sequence) {
         return UNLOGGED.entrySet().stream()
-                .filter(each -> each.getKey().mayBe(producer, name) && each.getValue().isOf(epoch, sequence))
+                .filter(each ->
+                        each.getKey().mayBe(producer, name) && each.getValue().isOf(epoch, sequence))
                 .flatMap(each -> Stream.ofNullable(each.getValue().repeat()));
     }
 

@@ -35,7 +35,8 @@ final class Freshness {
     static Freshness start(Members members) {
         Freshness freshness = new Freshness(
                 members.voters(),
-                () -> Poll.each(members.voterIds(), id -> members.peer(id).report()).values(),
+                () -> Poll.each(members.voterIds(), id -> members.peer(id).report())
+                        .values(),
                 Freshness::kafkasAppliedEnd);
         Routine.start("tidewater-freshness", INTERVAL, freshness::look);
         return freshness;

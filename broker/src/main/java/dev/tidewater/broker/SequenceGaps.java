@@ -70,7 +70,12 @@ public final class SequenceGaps {
     ///
     /// @param logged what the log has of the producer
     public static RuntimeException answer(
-            RuntimeException gap, TopicPartition partition, ProducerStateEntry logged, int lastSequence, short epoch, int sequence) {
+            RuntimeException gap,
+            TopicPartition partition,
+            ProducerStateEntry logged,
+            int lastSequence,
+            short epoch,
+            int sequence) {
         // A batch from before the log's last one may be in the log, which remembers only five.
         boolean isAhead = epoch > logged.producerEpoch() || FirstBatches.isLater(sequence, lastSequence);
         if (FirstBatches.repeats(logged.producerId(), partition, epoch, sequence)

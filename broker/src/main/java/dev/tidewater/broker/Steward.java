@@ -59,7 +59,9 @@ final class Steward {
     private void watchCopies() throws IOException {
         Optional<Quorum> quorum = KafkaCalls.latestQuorum(members);
         if (quorum.isPresent()) {
-            lastSeen.observe(quorum.get(), Poll.each(members.otherIds(), id -> members.peer(id).syncedEnd()));
+            lastSeen.observe(
+                    quorum.get(),
+                    Poll.each(members.otherIds(), id -> members.peer(id).syncedEnd()));
         }
     }
 

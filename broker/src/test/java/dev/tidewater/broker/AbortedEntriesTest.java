@@ -46,7 +46,9 @@ class AbortedEntriesTest {
 
         public static void main(String[] args) throws Exception {
             BrokerMain.patchKafka();
-            Starts.check(Path.of(args[0], "events-0"), Arrays.stream(args).skip(1).map(Harm::valueOf).toList());
+            Starts.check(
+                    Path.of(args[0], "events-0"),
+                    Arrays.stream(args).skip(1).map(Harm::valueOf).toList());
         }
     }
 
@@ -71,7 +73,9 @@ class AbortedEntriesTest {
             Path file = folder.resolve("%020d.txnindex".formatted(0));
             for (Harm harm : harms) {
                 Indexes.dropWrong(new LogFiles(folder));
-                assertThat(BareLog.cleanStop(folder)).as("the sign that nothing will be rebuilt").exists();
+                assertThat(BareLog.cleanStop(folder))
+                        .as("the sign that nothing will be rebuilt")
+                        .exists();
                 switch (harm) {
                     case ZEROED -> Files.write(file, new byte[(int) Files.size(file)]);
                     case CUT -> Files.write(file, new byte[0]);

@@ -59,7 +59,8 @@ class LostDiskTest {
         brokers.close();
         found(
                 dir.resolve("anew"),
- 3,                Map.of("controller.quorum.fetch.timeout.ms", Long.toString(fetchTimeout.toMillis())));
+                3,
+                Map.of("controller.quorum.fetch.timeout.ms", Long.toString(fetchTimeout.toMillis())));
     }
 
     private void found(Path folder, int count, Map<String, String> settings) throws Exception {
@@ -70,7 +71,8 @@ class LostDiskTest {
                 Path own = brokers.broker(id).dir();
                 await(() -> !LocalBroker.isLacking(own));
             }
-            NewTopic topic = new NewTopic(TOPIC, Map.of(0, List.of(count - 3, count - 2, count - 1))).configs(Map.of("flush.messages", "1"));
+            NewTopic topic = new NewTopic(TOPIC, Map.of(0, List.of(count - 3, count - 2, count - 1)))
+                    .configs(Map.of("flush.messages", "1"));
             admin.createTopics(List.of(topic)).all().get();
         }
     }

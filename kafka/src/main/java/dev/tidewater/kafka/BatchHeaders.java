@@ -45,7 +45,7 @@ final class BatchHeaders {
     }
 
     /// Where the last batch that follows a gap ends, or -1 if a fetch from that offset has no gap. If that is beyond
-    /// the high watermark, its offset has risen. Other batches may lie there, since a broker notes the watermark first.
+    /// the high watermark, its offset has risen. Others may lie there, since a broker notes the watermark first.
     static long endAfterGap(ByteBuffer fetched, long from) {
         long found = -1;
         long next = from;

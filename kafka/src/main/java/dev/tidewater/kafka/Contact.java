@@ -16,7 +16,10 @@ record Contact(@Nullable Broker leader, int leaderEpoch, int connectionChanges) 
 
     /// An idle appender has no connection of its own, but every broker is asked for metadata in turn.
     static Contact ofAppends(Route route) {
-        return of(route, route.leader, broker -> broker.produce.changes() + broker.express.changes() + broker.metadata.changes());
+        return of(
+                route,
+                route.leader,
+                broker -> broker.produce.changes() + broker.express.changes() + broker.metadata.changes());
     }
 
     private static Contact of(Route route, @Nullable Broker leader, ToIntFunction<Broker> changes) {

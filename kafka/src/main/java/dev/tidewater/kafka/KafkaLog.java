@@ -290,7 +290,8 @@ public final class KafkaLog implements Log, AutoCloseable {
 
     @Override
     public List<String> silentFollowers() {
-        return Stream.of(offsets.silentFollowers().stream(), census.silent(), routes.awaitedBrokers().stream()).flatMap(addresses -> addresses)
+        return Stream.of(offsets.silentFollowers().stream(), census.silent(), routes.awaitedBrokers().stream())
+                .flatMap(addresses -> addresses)
                 .distinct()
                 .sorted()
                 .toList();

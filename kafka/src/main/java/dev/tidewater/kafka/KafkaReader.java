@@ -303,7 +303,9 @@ final class KafkaReader implements LogReader {
                 .setCurrentLeaderEpoch(askedLeaderEpoch)
                 .setFetchOffset(records.fetchOffset())
                 .setPartitionMaxBytes(isProbe ? PROBE_BYTES : maxBytes);
-        askedOffset = continuity.adapt(fetch, Contact.ofFetches(route, standIn.broker())).fetchOffset();
+        askedOffset = continuity
+                .adapt(fetch, Contact.ofFetches(route, standIn.broker()))
+                .fetchOffset();
         return fetch;
     }
 

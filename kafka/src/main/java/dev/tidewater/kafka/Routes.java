@@ -169,7 +169,8 @@ final class Routes {
     /// Whether every live broker has answered a request sent after `timeNs`. Then a leader that is still in its route
     /// is not just one that has been cut off. Most brokers prove nothing: the controllers may be elsewhere.
     boolean confirmedSince(long timeNs) {
-        boolean isConfirmed = !live.isEmpty() && silentSince(live.keySet(), timeNs).isEmpty();
+        boolean isConfirmed =
+                !live.isEmpty() && silentSince(live.keySet(), timeNs).isEmpty();
         if (!isConfirmed) {
             onUnconfirmed();
         }

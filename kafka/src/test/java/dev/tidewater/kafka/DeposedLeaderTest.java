@@ -126,7 +126,8 @@ class DeposedLeaderTest {
         log.await("its silence", Rig.TIMEOUT, () -> !log.silentBrokers().isEmpty());
 
         assertThat(reader.peek()).isNull();
-        log.await("its name", Duration.ofSeconds(20), () -> !log.silentFollowers().isEmpty());
+        log.await(
+                "its name", Duration.ofSeconds(20), () -> !log.silentFollowers().isEmpty());
         assertThat(log.silentFollowers()).containsExactly(brokers.get(2).address());
         brokers.forEach(broker -> broker.fenced = Set.of(2));
         log.await("the loss", Rig.TIMEOUT, () -> !log.landmarks().losses().isEmpty());
@@ -138,7 +139,10 @@ class DeposedLeaderTest {
     void aLogThatNamesASilentFollowerDoesNotJustGoOnWaiting() throws IOException {
         brokers.get(2).close();
         CompletableFuture<Long> end = log.leadersEnd(PARTITION);
-        log.await("the follower's name", Rig.TIMEOUT, () -> end.isDone() || !log.silentFollowers().isEmpty());
+        log.await(
+                "the follower's name",
+                Rig.TIMEOUT,
+                () -> end.isDone() || !log.silentFollowers().isEmpty());
 
         assertThat(end.isDone() || log.stalledMs() > 0)
                 .as("an end, or a stall that has another worker take over")

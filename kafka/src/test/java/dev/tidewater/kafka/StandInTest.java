@@ -125,9 +125,7 @@ class StandInTest {
         cluster.get(1).batches = batches(4);
         cluster.getFirst().batches = grown;
 
-        assertThat(read(lane, 4))
-                .as("the records behind a lowered offset")
-                .containsExactly("2 at 2", "3 at 3");
+        assertThat(read(lane, 4)).as("the records behind a lowered offset").containsExactly("2 at 2", "3 at 3");
         assertThat(log.landmarks().holes()).isEmpty();
     }
 

@@ -59,7 +59,8 @@ class LeaderPlanTest {
     @Test
     @KnownBug(id = "follower-1", failsWith = "the replicas that appends wait for")
     void appendsDoNotWaitForASlowFollower() {
-        List<Integer> order = plan(new Replicas(AWAY, 2, ALL), SLOW, HOMES).orders().getOrDefault(PARTITION, AWAY);
+        List<Integer> order =
+                plan(new Replicas(AWAY, 2, ALL), SLOW, HOMES).orders().getOrDefault(PARTITION, AWAY);
 
         assertThat(order).as("the replicas that appends wait for").doesNotContain(1);
     }
