@@ -34,7 +34,7 @@ public final class AbortedEntries {
     private static final Map<FileChannel, AbortedEntries> COPIES = Collections.synchronizedMap(new WeakHashMap<>());
 
     /// @param inode tells the file from one that Kafka's compaction puts in its place
-    private record Checked(Object inode, byte[] bytes) {}
+    private record Checked(Object inode, ByteBuffer bytes) {}
 
     /// The files that Kafka has yet to open.
     private static final Map<Path, Checked> CHECKED = new ConcurrentHashMap<>();
@@ -59,7 +59,7 @@ public final class AbortedEntries {
         return new KafkaPatch("", KafkaPatch.calls(owner, method), 1, code -> code.invokestatic(SELF, method, type));
     }
 
-    static void onChecked(Path file, byte[] bytes) throws IOException {
+    static void onChecked(Path file, ByteBuffer bytes) throws IOException {
         if (Files.exists(file)) {
             CHECKED.put(file.toAbsolutePath(), new Checked(inode(file), bytes));
         }
@@ -74,8 +74,10 @@ public final class AbortedEntries {
         byte[] bytes = new byte[0];
         if (Files.exists(file)) {
             bytes = Files.readAllBytes(file);
-            if (checked != null && checked.inode().equals(inode(file)) && !Arrays.equals(bytes, checked.bytes())) {
-                bytes = checked.bytes();
+            if (checked != null
+                    && checked.inode().equals(inode(file))
+                    && !ByteBuffer.wrap(bytes).equals(checked.bytes())) {
+                bytes = Utils.toArray(checked.bytes());
                 Files.write(file, bytes);
             }
         }

@@ -94,7 +94,7 @@ final class Indexes {
             Disk.delete(cleanStop(files.dir()));
             Disk.delete(index);
         } else {
-            AbortedEntries.onChecked(txnIndex, aborted.array());
+            AbortedEntries.onChecked(txnIndex, aborted.rewind());
         }
         return true;
     }
