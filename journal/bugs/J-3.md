@@ -7,4 +7,6 @@
 - **Cost.** Each page costs a deletion in place of a read, and the leader lists the logbook every five seconds.
 - **Before format 6.** A job has an earlier format only while a node of an earlier release may run. Such a node knows one file for each lane, and overwrites it, so no change of ours can close the window for that time.
   The first fix had dropped the read there too, which was worse than 0.5.0. A leader again reads such a page before it writes, and reads once more if it was paused meanwhile.
-- **Test.** `ChangeOfLeaderTest.aPageThatLandsLateReplacesNothing` and `aLeaderKeepsTheLaterLandmarksThatAnotherHasPutInItsPage`, and `soDoesItWhileEachLaneHasOneFile`.
+  It also writes each such page in every round, even if nothing has changed. A late page used to last until the lane's next change, and now lasts about two seconds. That costs an idle lane one read and one write in each round, until the last node is upgraded.
+- **Still open,** if the leader ends within that round too. Where the deposed leader and the next one both run 0.5.0, no code of ours takes part. A second file for each page would help a next leader of this release, but was not built, since it would serve only during one upgrade.
+- **Test.** `ChangeOfLeaderTest.aPageThatLandsLateReplacesNothing` and `aLeaderKeepsTheLaterLandmarksThatAnotherHasPutInItsPage`, and `soDoesItWhileEachLaneHasOneFile` and `whileEachLaneHasOneFileAPageThatLandsLateLastsForOneRound`. `norDoesItLastThatLong` is expected to fail.

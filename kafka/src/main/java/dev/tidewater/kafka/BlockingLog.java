@@ -40,6 +40,11 @@ public final class BlockingLog implements AutoCloseable {
     }
 
     public void append(Partition partition, byte @Nullable [] value) {
+        append(log, partition, value);
+    }
+
+    /// The same for any log.
+    public static void append(KafkaLog log, Partition partition, byte @Nullable [] value) {
         Appender appender = log.appender(partition);
         appender.append(new Slice(), value == null ? new Slice() : Slice.of(value));
         log.await(
@@ -48,6 +53,17 @@ public final class BlockingLog implements AutoCloseable {
                 () -> appender.acknowledged() == appender.appended() || log.failure() != null);
         if (log.failure() != null) {
             throw new KafkaException(log.failure());
+        }
+    }
+
+    /// Leaves the marker of a fence, whose writer has sent nothing.
+    public static void mark(Topics topics, Fencing fencing, Partition partition) {
+        KafkaConfig config = topics.config().withFencing(fencing);
+        try (KafkaLog writer = KafkaLog.open(config);
+                KafkaLog fencer = KafkaLog.open(config)) {
+            CompletableFuture<Long> marker = fencer.fence(partition, writer.producerId());
+            fencer.await("a marker in " + partition, TIMEOUT, marker::isDone);
+            var _ = AdminCalls.join(marker);
         }
     }
 

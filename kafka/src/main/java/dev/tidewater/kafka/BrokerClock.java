@@ -4,6 +4,7 @@ import dev.tidewater.core.log.AgreedClock;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -68,12 +69,16 @@ final class BrokerClock {
         return offsetMs;
     }
 
-    /// The median of the brokers' times. This machine's clock only breaks a tie.
-    long presentMs() {
+    /// The median of the brokers' times. This machine's clock only breaks a tie, so it is empty until a broker has
+    /// stamped an append.
+    OptionalLong presentMs() {
         Collection<Long> heard = offsetsMs().values();
+        if (heard.isEmpty()) {
+            return OptionalLong.empty();
+        }
         LongStream own = heard.size() % 2 == 0 ? LongStream.of(0) : LongStream.empty();
-        return wallMs.getAsLong()
-                + AgreedClock.median(LongStream.concat(own, heard.stream().mapToLong(Long::longValue)));
+        return OptionalLong.of(wallMs.getAsLong()
+                + AgreedClock.median(LongStream.concat(own, heard.stream().mapToLong(Long::longValue))));
     }
 
     /// By the brokers' ids.

@@ -3,7 +3,8 @@ package dev.tidewater.kafka;
 import dev.tidewater.core.log.Landmark;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.function.LongSupplier;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -27,7 +28,7 @@ final class Continuity {
 
     final boolean mayBeCompacted;
     private final long compactionLagMs;
-    private final LongSupplier presentMs;
+    private final Supplier<OptionalLong> presentMs;
     private @Nullable Landmark seen;
     private @Nullable Landmark first;
     private @Nullable Contact trusted;
@@ -35,8 +36,8 @@ final class Continuity {
     private Question question = Question.NONE;
 
     /// @param compactionLag null if the topic is never compacted
-    /// @param presentMs by the clock that compaction goes by
-    Continuity(@Nullable Landmark seen, @Nullable Duration compactionLag, LongSupplier presentMs) {
+    /// @param presentMs by the clock that compaction goes by. While it is empty, no hole is too young.
+    Continuity(@Nullable Landmark seen, @Nullable Duration compactionLag, Supplier<OptionalLong> presentMs) {
         this.presentMs = presentMs;
         this.mayBeCompacted = compactionLag != null;
         this.compactionLagMs = compactionLag == null ? 0 : compactionLag.toMillis();
@@ -120,7 +121,7 @@ final class Continuity {
         question = Question.EPOCH;
         boolean isTooYoung = compactionLagMs > 0
                 && landmark.whole()
-                && presentMs.getAsLong() - landmark.timestampMs() < compactionLagMs;
+                && presentMs.get().stream().anyMatch(nowMs -> nowMs - landmark.timestampMs() < compactionLagMs);
         return !mayBeCompacted || isTooYoung;
     }
 

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.UUID;
 import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
@@ -35,6 +34,11 @@ public final class SinkLabels {
         this.topics = topics;
         this.own = LOWEST
                 + Math.floorMod(UUID.nameUUIDFromBytes(job.getBytes(UTF_8)).getLeastSignificantBits(), COUNT);
+    }
+
+    /// Whether it has any job's.
+    public boolean hasLabel(String sink) {
+        return isLabel(read(sink));
     }
 
     public boolean isAnothers(String sink) {
@@ -76,7 +80,7 @@ public final class SinkLabels {
 
     private void write(String sink, long value) {
         try {
-            if (!mayAlter(sink)) {
+            if (!topics.may(AclOperation.ALTER_CONFIGS, sink)) {
                 LOG.info("{} gets no label of its job, which takes AlterConfigs on it.", sink);
                 return;
             }
@@ -86,13 +90,5 @@ public final class SinkLabels {
         } catch (ApiException e) {
             LOG.warn("The flush.ms of {}, which names its job, cannot be set: {}", sink, e.toString());
         }
-    }
-
-    private boolean mayAlter(String sink) {
-        DescribeTopicsOptions withRights = new DescribeTopicsOptions().includeAuthorizedOperations(true);
-        var described = topics.join(
-                topics.admin().describeTopics(List.of(sink), withRights).allTopicNames());
-        var rights = requireNonNull(described.get(sink)).authorizedOperations();
-        return rights == null || rights.contains(AclOperation.ALTER_CONFIGS);
     }
 }

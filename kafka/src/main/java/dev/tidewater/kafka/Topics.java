@@ -91,17 +91,17 @@ public final class Topics implements AutoCloseable {
         return join(admin().listTopics().names());
     }
 
-    /// May miss a topic that was created a moment ago.
     /// False only if Kafka says that this client lacks the right.
-    public boolean mayRead(String topic) {
+    public boolean may(AclOperation operation, String topic) {
         DescribeTopicsOptions withRights = new DescribeTopicsOptions().includeAuthorizedOperations(true);
         Set<AclOperation> rights = requireNonNull(
                         join(admin().describeTopics(List.of(topic), withRights).allTopicNames())
                                 .get(topic))
                 .authorizedOperations();
-        return rights == null || rights.contains(AclOperation.READ);
+        return rights == null || rights.contains(operation);
     }
 
+    /// May miss a topic that was created a moment ago.
     public boolean exists(String topic) {
         try {
             describe(topic);

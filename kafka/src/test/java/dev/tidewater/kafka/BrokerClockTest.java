@@ -2,7 +2,6 @@ package dev.tidewater.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,14 +69,13 @@ class BrokerClockTest {
         BrokerClock slow = new BrokerClock(() -> 1_000_000, () -> 0);
         slow.onStamped(0, 9_000_000, 1_000_000, 0);
 
-        assertThat(slow.presentMs()).isBetween(8_999_999L, 9_000_000L);
+        assertThat(slow.presentMs().orElseThrow()).isBetween(8_999_999L, 9_000_000L);
     }
 
     @Test
-    @KnownBug(id = "clocks-7", failsWith = "the present before any append")
     void beforeThatThisMachinesClockDoesNotDecide() {
         assertThat(new BrokerClock(() -> 1_000_000, () -> 0).presentMs())
                 .as("the present before any append")
-                .isEqualTo(new BrokerClock(() -> 9_000_000, () -> 0).presentMs());
+                .isEmpty();
     }
 }

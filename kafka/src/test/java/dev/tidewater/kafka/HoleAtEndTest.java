@@ -82,7 +82,10 @@ class HoleAtEndTest {
             assertThat(bridging.landmarks().holes()).isEmpty();
             assertThat(Stream.of(Duration.ofMillis(1), Duration.ofDays(1))
                             .map(lag -> rig.open(brokers.config.withCompactionLags(Map.of(sink.topic(), lag))))
-                            .map(compacting -> isLost(rig, compacting, last)))
+                            .map(compacting -> {
+                                rig.write(compacting, sink, "tells the time");
+                                return isLost(rig, compacting, last);
+                            }))
                     .as("whether it counts as lost in a compacted sink, beyond the lag and within it")
                     .containsExactly(false, true);
             assertThat(List.of(isLostAtEnd, isLost(rig, fresh, last)))

@@ -14,8 +14,10 @@ import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.fault.Archivist;
 import dev.tidewater.sim.log.SimPartition;
+import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.world.Scheduler;
 import dev.tidewater.state.savepoint.Savepoint;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -265,6 +267,56 @@ class SavepointsTest {
             scene.pass(5);
             scene.acceptLosses();
             assertThat(scene.output()).containsExactly("a 1", "lost 2", topic.equals("in") ? "new 2" : "new 3");
+        }
+    }
+
+    @Test
+    void aSavepointFailsIfASinkHasLostTheLastRecordOfAnEarlierOwner() {
+        loseAnEarlierOwnersOutput(false);
+    }
+
+    @Test
+    @KnownBug(id = "J-11", failsWith = "the savepoint's state")
+    void soDoesItIfTheRecordIsLostBeforeItsBinIsSaved() {
+        loseAnEarlierOwnersOutput(true);
+    }
+
+    /// No leader notes the record in the store before all nodes end.
+    private static void loseAnEarlierOwnersOutput(boolean isBeforeSaving) {
+        try (Scene scene = started(new Scene(Setup.standard(1, 1).withStandbys(0)))) {
+            scene.send("key", "a");
+            scene.pass(10);
+            var logbook = scene.world.logbook().entries();
+            long end = scene.sink.end();
+            scene.send("key", "lost");
+            scene.pass(1);
+            scene.cluster.workers().forEach(Node::kill);
+            scene.cluster.workers().forEach(Node::start);
+            scene.pass(20);
+            if (!isBeforeSaving) {
+                ask(scene, "final", true, 0);
+                var savepoints = scene.leader().savepoints();
+                scene.await(() ->
+                        savepoints.view().binsToCopy() > 0 && savepoints.view().binsToCut() == 0);
+            }
+            List<? extends Node> ended = isBeforeSaving ? scene.cluster.coordinators() : scene.cluster.nodes();
+            ended.forEach(Node::kill);
+            scene.pass(1);
+            scene.world.logbook().putBack(logbook);
+            long reached = scene.sink.end();
+            scene.world.brokers().goBack(scene.sink, end);
+            while (scene.sink.end() < reached) {
+                scene.sink.produce(new Stored.Payload(null, null, Map.of()));
+            }
+            ended.forEach(Node::start);
+            if (isBeforeSaving) {
+                scene.pass(15);
+                ask(scene, "final", true, 0);
+            }
+
+            var run = await(scene, State::isOver);
+            assertThat(run.state()).as("the savepoint's state").isEqualTo(State.FAILED);
+            assertThat(run.reason()).startsWith("out-0 has lost records");
         }
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Loss;
 import dev.tidewater.core.model.Formats;
@@ -14,6 +15,7 @@ import dev.tidewater.sim.invariant.Standing;
 import dev.tidewater.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,6 +64,30 @@ class SinkLossTest {
         scene.pass(10);
         scene.acceptLosses();
         assertThat(standing()).containsExactly("a 1");
+    }
+
+    @Test
+    @KnownBug(id = "doubt-1", failsWith = "the answers that stand")
+    void norDoesItIfTheLeaderHadNotReadItsReplacement() {
+        long end = scene.source.end();
+        scene.send("key", "right");
+        send("lost");
+        scene.world.brokers().goBack(scene.source, end + 1);
+        scene.pass(10);
+        scene.acceptLosses();
+        long replacement = scene.sink.end();
+        send("b");
+        scene.pass(30);
+        restart(() -> {
+            scene.world
+                    .logbook()
+                    .putBack(scene.world.logbook().entries().stream()
+                            .filter(entry -> !(entry instanceof Logbook.Replaced))
+                            .toList());
+            scene.world.brokers().goBack(scene.sink, replacement);
+        });
+        scene.acceptLosses(new Recovery.KeepState(Map.of()));
+        assertThat(standing()).as("the answers that stand").containsExactly("a 1", "right 2");
     }
 
     @Test

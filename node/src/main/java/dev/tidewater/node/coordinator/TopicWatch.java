@@ -13,6 +13,7 @@ import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.job.BridgeLimits;
 import dev.tidewater.node.job.CompactionHold;
+import dev.tidewater.node.job.SinkMarkers;
 import dev.tidewater.node.job.SinkRetention;
 import dev.tidewater.node.job.StoredAmendments;
 import java.io.IOException;
@@ -134,6 +135,8 @@ final class TopicWatch implements Runnable {
         SinkLabels labels = new SinkLabels(topics, cluster.job().name());
         if (!labelled.contains(sink) && !labels.isAnothers(sink)) {
             labels.put(sink);
+            SinkMarkers.putUnlessLabelled(
+                    topics, cluster.job().name(), cluster.job().fencing(), sink);
         }
         labelled.add(sink);
     }

@@ -2,6 +2,7 @@ package dev.tidewater.node.job;
 
 import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.kafka.BlockingLog;
+import dev.tidewater.kafka.KafkaLog;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.UserError;
 
@@ -13,6 +14,11 @@ public record CommandClock(long brokerAheadMs) {
             log.append(Intents.scratchOf(kafka, job), null);
             return new CommandClock(log.clockOffsetMs());
         }
+    }
+
+    /// Has a log learn a broker's time in the same way.
+    public static void teach(KafkaLog log, Topics kafka, String job) {
+        BlockingLog.append(log, Intents.scratchOf(kafka, job), null);
     }
 
     /// A time that both clocks have reached.

@@ -71,8 +71,9 @@ public final class JobCreation {
             if (existing.isEmpty()) {
                 JobCode hosted = code.ofNewJob();
                 job = draft(config, hosted, topics, progress).propose(topics);
-                job.layout(hosted, config);
+                Layout layout = job.layout(hosted, config);
                 StoreClaim.claim(job.store(config), job.id());
+                TopicClaims.mark(topics, layout, job.fencing());
                 return job;
             }
             job = RestoredRecord.regain(existing.get(), config, topics);

@@ -10,6 +10,7 @@ import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.model.TopicNames;
 import dev.tidewater.kafka.BlockingLog;
 import dev.tidewater.kafka.FenceSelfTest;
+import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.SinkLabels;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.UserError;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.acl.AclOperation;
 
 /// Keeps a new job off other jobs' topics, and off what earlier jobs have left. In a shared sink, a takeover would take
 /// the other job's output for its own and skip results. Anywhere else, the other job's copies would count as events.
@@ -96,6 +98,13 @@ final class TopicClaims {
         sinksAmong(topics).forEach(new SinkLabels(kafka, layout.graph().name())::put);
     }
 
+    /// See [SinkMarkers].
+    static void mark(Topics kafka, Layout layout, Fencing fencing) {
+        sinksAmong(layout.topics())
+                .forEach(sink ->
+                        SinkMarkers.putUnlessLabelled(kafka, layout.graph().name(), fencing, sink));
+    }
+
     /// Frees the sinks that a deleted job leaves.
     static void unlabel(Topics kafka, Layout layout) {
         sinksAmong(layout.topics()).forEach(new SinkLabels(kafka, layout.graph().name())::remove);
@@ -128,7 +137,7 @@ final class TopicClaims {
         });
         Set<String> jobs = existing.stream()
                 .flatMap(name -> Stream.of(".job", SCRATCH)
-                        .filter(suffix -> name.endsWith(suffix) && kafka.mayRead(name))
+                        .filter(suffix -> name.endsWith(suffix) && kafka.may(AclOperation.READ, name))
                         .map(suffix -> name.substring(0, name.length() - suffix.length())))
                 .filter(job -> !job.equals(layout.graph().name()))
                 .collect(toSet());

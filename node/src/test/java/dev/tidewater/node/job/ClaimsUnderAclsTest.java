@@ -12,21 +12,30 @@ import dev.tidewater.broker.Secured;
 import dev.tidewater.broker.SelfSigned;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Topic;
+import dev.tidewater.kafka.Durability;
+import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.SinkLabels;
+import dev.tidewater.kafka.TopicSetup;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.Config;
+import dev.tidewater.node.config.UserError;
+import dev.tidewater.testing.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
@@ -105,6 +114,67 @@ class ClaimsUnderAclsTest {
     @Test
     void aJobsOwnLabelDoesNotKeepItFromBeingCreatedAgain() {
         assertThat(refusalOf(Secured.ADMIN, new Copying("first", "out"))).isNull();
+    }
+
+    @Test
+    void soIsItIfThatSinkCanHaveNoLabel() throws Exception {
+        String sink = "blind.flushed";
+        createUnlabelled(sink);
+        try (Topics kafka = Topics.open(as(Secured.ADMIN))) {
+            Layout layout = layoutOf(new Copying("second", sink));
+            var _ = JobCreation.createTopics(Config.empty(), layout, List.of(), kafka, _ -> {});
+            TopicClaims.mark(kafka, layout, Fencing.TRANSACTION);
+        }
+
+        assertThat(refusalOf("blind", new Copying("blind", sink))).hasMessageContaining("has been written to");
+    }
+
+    @Test
+    @KnownBug(id = "wire-14", failsWith = "the refusal of one of the two")
+    void oneOfTwoJobsIsRefusedIfBothAreCreatedAtOnce() throws Exception {
+        String sink = "blind.raced";
+        createUnlabelled(sink);
+        Job hidden = new Copying("third", sink);
+        Job blind = new Copying("blind", sink);
+        assertThat(catchThrowable(() -> {
+                    try (Topics one = Topics.open(as(Secured.ADMIN));
+                            Topics other = Topics.open(as("blind"))) {
+                        var _ = TopicClaims.checkFree(one, layoutOf(hidden), List.of());
+                        var _ = TopicClaims.checkFree(other, layoutOf(blind), List.of());
+                        TopicClaims.label(
+                                one, layoutOf(hidden), layoutOf(hidden).topics(), List.of());
+                        TopicClaims.label(
+                                other, layoutOf(blind), layoutOf(blind).topics(), List.of());
+                        TopicClaims.mark(one, layoutOf(hidden), Fencing.MARKER);
+                        TopicClaims.mark(other, layoutOf(blind), Fencing.MARKER);
+                    }
+                }))
+                .as("the refusal of one of the two")
+                .isNotNull()
+                .isInstanceOf(UserError.class);
+    }
+
+    /// Its operator has a use for `flush.ms`.
+    private static void createUnlabelled(String sink) throws Exception {
+        try (Topics kafka = Topics.open(as(Secured.ADMIN));
+                Admin admin = Admin.create(as(Secured.ADMIN).clientProperties())) {
+            new TopicSetup(kafka).create(List.of(new Topic(sink, 1, Topic.Use.SINK)), Durability.SYNCED);
+            AlterConfigOp flush = new AlterConfigOp(new ConfigEntry("flush.ms", "1000"), AlterConfigOp.OpType.SET);
+            ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, sink);
+            admin.incrementalAlterConfigs(Map.of(topic, List.of(flush))).all().get();
+            Waits.until(
+                    Duration.ofMinutes(2),
+                    Duration.ofMillis(50),
+                    () -> admin.describeConfigs(List.of(topic))
+                            .all()
+                            .toCompletionStage()
+                            .toCompletableFuture()
+                            .join()
+                            .get(topic)
+                            .get("flush.ms")
+                            .value()
+                            .equals("1000"));
+        }
     }
 
     private static Throwable refusalOf(String user, Job job) {

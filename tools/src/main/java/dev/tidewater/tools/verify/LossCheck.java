@@ -4,10 +4,12 @@ import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Outcome;
+import dev.tidewater.core.model.Topic;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.KafkaLog;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
+import dev.tidewater.node.job.CommandClock;
 import dev.tidewater.node.job.CompactionLags;
 import dev.tidewater.node.job.StoredLogbook;
 import dev.tidewater.state.store.CheckpointStore;
@@ -22,7 +24,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// Compares the logs with the store's logbook. Logs that have gone back together agree with each other, so nothing
 /// that is in Kafka can show it. It needs no coordinator.
@@ -30,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 /// @param findings one for each loss that has not been accepted, even if nobody has noticed it yet
 /// @param stoppedMs see [Scope#stoppedMs]
 record LossCheck(List<Finding> findings, List<Logbook.Accepted> accepted, long stoppedMs, Compaction compaction) {
+    private static final Logger LOG = LoggerFactory.getLogger(LossCheck.class);
     private static final Duration PATIENCE = Duration.ofMinutes(1);
 
     static LossCheck run(Cluster cluster) throws IOException {
@@ -47,6 +53,9 @@ record LossCheck(List<Finding> findings, List<Logbook.Accepted> accepted, long s
             connection = CompactionLags.connectionOf(cluster, topics);
         }
         try (KafkaLog log = KafkaLog.open(connection)) {
+            if (cluster.layout().topics().stream().anyMatch(Topic::isCompactedSink)) {
+                learnTheTime(log, cluster);
+            }
             Map<Sighting, CompletableFuture<Boolean>> areLost = new LinkedHashMap<>();
             logbook.expected().forEach(seen -> areLost.put(seen, log.landmarks().isLost(seen)));
             log.await(
@@ -118,5 +127,14 @@ record LossCheck(List<Finding> findings, List<Logbook.Accepted> accepted, long s
                 found.lost().partition().toString(),
                 "offset %d had been read or acknowledged, and is lost; see `tidewater accept-loss`"
                         .formatted(found.lost().landmark().offset()));
+    }
+
+    /// Only the brokers' time tells whether Kafka may have compacted a missing batch.
+    private static void learnTheTime(KafkaLog log, Cluster cluster) {
+        try (Topics topics = Topics.open(cluster.kafka())) {
+            CommandClock.teach(log, topics, cluster.job().name());
+        } catch (KafkaException e) {
+            LOG.warn("No broker has told the time, so any hole in a compacted sink passes: {}", e.toString());
+        }
     }
 }

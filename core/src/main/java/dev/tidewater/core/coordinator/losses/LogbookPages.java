@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /// A leader may have been deposed without knowing it, so each page is a new file. It deletes only pages that it has
 /// read or written, whose landmarks it has therefore checked or kept.
 ///
-/// Before format 6 each lane has one file, so it reads that first and keeps any later landmarks in it.
+/// Before format 6 each lane has one file, so it reads that first and keeps any later landmarks in it. It writes
+/// that file in every round, since a deposed leader may have overwritten it.
 final class LogbookPages {
     /// A page that cannot be read within this time is replaced all the same, since it may be damaged.
     private static final long READ_PATIENCE_MS = 1_000;
@@ -64,7 +65,7 @@ final class LogbookPages {
                         footing,
                         lane.holders().stream().map(Member::id).toList(),
                         null),
-                false,
+                hasOneFile(),
                 () -> context.logbookCheckpoints().onDurable(id, footing));
         if (isTaken) {
             context.logbookCheckpoints().onWriting(id, footing);
@@ -79,8 +80,12 @@ final class LogbookPages {
                         logbook.acceptances(),
                         withLedger(held, context.layout().clusterLedger(), ledger.landmark()),
                         ledger.state().upgrades()),
-                isRoundNew && !ledger.state().upgrades().isEmpty(),
+                isRoundNew && (hasOneFile() || !ledger.state().upgrades().isEmpty()),
                 () -> {});
+    }
+
+    private boolean hasOneFile() {
+        return context.ledger().state().format() < Formats.SIXTH;
     }
 
     private static List<Sighting> withLedger(List<Sighting> held, Partition ledger, @Nullable Landmark read) {
@@ -97,12 +102,10 @@ final class LogbookPages {
         Logbook.Page newest = logbook.pages().newest(content.subject());
         if (!evenIfSame && newest != null && newest.as(null).equals(content)) {
             writing.put(content.subject(), new Writing(newest, CompletableFuture.allOf(), then));
-        } else if (context.ledger().state().format() < Formats.SIXTH && content instanceof Logbook.LanePage own) {
+        } else if (hasOneFile() && content instanceof Logbook.LanePage own) {
             writing.put(own.subject(), read(own, then));
         } else {
-            Logbook.Page page = context.ledger().state().format() < Formats.SIXTH
-                    ? content
-                    : content.as(nextEdition(content.subject()));
+            Logbook.Page page = hasOneFile() ? content : content.as(nextEdition(content.subject()));
             writing.put(content.subject(), new Writing(page, context.logbook().write(page), () -> {
                 deleteBefore(page);
                 then.run();

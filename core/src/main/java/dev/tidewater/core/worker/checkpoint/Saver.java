@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Stores the snapshots that a writer's own bins have for a savepoint, and records them as saved. It takes turns with
@@ -33,8 +34,13 @@ public final class Saver {
     /// A look goes over all bins that have yet to be saved.
     private static final long LOOK_MS = 20;
 
+    /// @param ends empty unless the savepoint is a final one
     private record Storing(
-            LedgerRecord.Saved record, List<Holding> holdings, CompletableFuture<Void> stored, AckBarrier sent) {}
+            LedgerRecord.Saved record,
+            List<Holding> holdings,
+            CompletableFuture<Void> stored,
+            AckBarrier sent,
+            List<LastBatch> ends) {}
 
     private final WriterContext context;
     private final LaneId lane;
@@ -147,11 +153,18 @@ public final class Saver {
         if (!begun.stored().isDone() || !begun.sent().hasPassed()) {
             return null;
         }
+        if (!begun.ends().stream().allMatch(LastBatch::advance)) {
+            return null;
+        }
         if (Checkpointer.hasSucceeded(begun.stored(), lane)) {
-            SaveOrder order = runner.saveOrder();
-            return order != null && order.stops() && !order.pauses()
-                    ? begun.record().with(outlet.lastSent())
-                    : begun.record();
+            return begun.ends().isEmpty()
+                    ? begun.record()
+                    : begun.record()
+                            .with(Stream.concat(
+                                            outlet.lastSent().stream(),
+                                            begun.ends().stream().flatMap(LastBatch::found))
+                                    .distinct()
+                                    .toList());
         }
         storing = null; // The damaged bin is loaded again, and cut again.
         return null;
@@ -205,7 +218,11 @@ public final class Saver {
                 new LedgerRecord.Saved(order.id(), id, place, Checkpointer.partsOf(holdings), List.of()),
                 holdings,
                 order.pauses() ? CompletableFuture.allOf() : context.state().save(lane, id, snapshots),
-                outlet.binsBarrier());
+                outlet.binsBarrier(),
+                context.layout().stage(lane.stage()).sinks(lane.index()).stream()
+                        .filter(_ -> order.stops() && !order.pauses())
+                        .map(sink -> new LastBatch(context.log(), sink))
+                        .toList());
     }
 
     /// The time that a cursor's bins wait for to be cut, as if it were a timer's, or [Long#MAX_VALUE].
