@@ -1,10 +1,8 @@
 package dev.tidewater.core.table;
 
-import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.SetBack;
 import java.util.List;
-import java.util.Optional;
 
 /// Finds in the table log what the shared tables held just before a time, which is what a savepoint keeps of them.
 public final class TableCut {
@@ -25,15 +23,6 @@ public final class TableCut {
     /// Whether the log has reached the time.
     public boolean isSettled() {
         return fold.state().untilMs() >= timeMs;
-    }
-
-    /// For a savepoint of a job whose tables have leapt past the present: all that they have taken in, as of a time.
-    /// Those changes have arrived, whatever their timestamps, and lanes may have seen them.
-    public static Optional<TableUpdate> ofLeapt(TableFold all, long timeMs, long presentMs) {
-        return all.madeMs() > presentMs + AgreedClock.TOLERANCE_MS
-                ? Optional.of(TableUpdate.whole(
-                        TableUpdate.Made.TIMELESS, 0, all.state().cutAt(timeMs)))
-                : Optional.empty();
     }
 
     /// The tables at that time, or as far as they are settled.

@@ -36,12 +36,18 @@ public final class TableFold {
 
     /// Takes the next record, and returns whether that has completed an update which counts.
     public boolean accept(long offset, Slice value) {
-        costSinceWhole += RECORD_COST + value.length();
-        TableUpdate update = assemble(offset, value);
-        return update != null && take(update);
+        return take(offset, value) != null;
     }
 
-    private boolean take(TableUpdate update) {
+    /// The same, but returns that update.
+    @Nullable
+    TableUpdate take(long offset, Slice value) {
+        costSinceWhole += RECORD_COST + value.length();
+        TableUpdate update = assemble(offset, value);
+        return update != null && apply(update) ? update : null;
+    }
+
+    private boolean apply(TableUpdate update) {
         TableUpdate.Head head = update.head;
         switch (Placing.of(head, setBacks)) {
             case Placing.Span span

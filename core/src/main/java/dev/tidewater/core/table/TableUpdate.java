@@ -80,9 +80,19 @@ public final class TableUpdate {
     }
 
     public static TableUpdate decode(Slice bytes) {
-        ByteReader in = new ByteReader().reset(bytes);
+        return read(new ByteReader().reset(bytes));
+    }
+
+    /// Leaves the reader at whatever follows it.
+    static TableUpdate read(ByteReader in) {
         Head head = Json.read(in.getSized(new Slice()).toArray(), Head.class);
-        return new TableUpdate(head, in.getBytes(in.remaining(), new Slice()));
+        return new TableUpdate(
+                head, in.getBytes(head.tables.stream().mapToInt(Section::bytes).sum(), new Slice()));
+    }
+
+    /// The end of the span that it settles.
+    public long untilMs() {
+        return head.untilMs;
     }
 
     public byte[] encode() {
@@ -131,6 +141,23 @@ public final class TableUpdate {
             progress.put(table.topic, table.progress);
         }
         return new TableState(head.untilMs, rows, progress);
+    }
+
+    /// The same for another log, in which it begins at a time and leads to a state that may have fewer tables.
+    TableUpdate leadingTo(long fromMs, TableState after) {
+        ByteWriter kept = new ByteWriter();
+        List<Section> sections = new ArrayList<>();
+        ByteReader in = new ByteReader().reset(body);
+        for (Section table : head.tables) {
+            Slice bytes = in.getBytes(table.bytes, new Slice());
+            TableProgress progress = after.progress().get(table.topic);
+            if (progress != null) {
+                bytes.copyTo(kept);
+                sections.add(new Section(table.topic, table.id, table.bytes, progress));
+            }
+        }
+        return new TableUpdate(
+                new Head(Made.TIMELESS, fromMs, after.untilMs(), head.whole, sections), new Slice().set(kept));
     }
 
     private static List<Row> rowsIn(Slice bytes) {

@@ -19,8 +19,10 @@ import dev.tidewater.core.savepoint.LanePlace;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.core.savepoint.SavedStage;
 import dev.tidewater.core.savepoint.Share;
+import dev.tidewater.core.table.OfflineTables;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.Function;
 
@@ -44,16 +46,28 @@ public record OfflineCut(
                 .toList());
     }
 
-    /// A source's further records will be stamped after the present, but a bridge's may have any time that is still
-    /// open.
     private boolean isReachedByAll(JobVersion version) {
         Layout layout = layouts.apply(version);
-        return ends.entrySet().stream().allMatch(lane -> {
-            LaneEnd end = lane.getValue();
-            Stage stage = layout.stage(lane.getKey().stage());
-            long nextMs = layout.hasSourceTime(stage) ? end.timeMs() : Math.min(end.dueMs(), presentMs);
-            return end.version() >= version.number() || version.fromMs() <= nextMs;
-        });
+        return ends.entrySet().stream()
+                .allMatch(lane -> lane.getValue().version() >= version.number()
+                        || version.fromMs() <= nextMs(layout, lane.getKey(), lane.getValue()));
+    }
+
+    /// A source's further records will be stamped after the present, but a bridge's may have any time that is still
+    /// open.
+    private long nextMs(Layout layout, LaneId lane, LaneEnd end) {
+        return layout.hasSourceTime(layout.stage(lane.stage())) ? end.timeMs() : Math.min(end.dueMs(), presentMs);
+    }
+
+    /// The times from which its lanes go on.
+    public OfflineTables.Times times() {
+        Layout layout = layouts.apply(version());
+        LongSummaryStatistics lanesMs =
+                ends.values().stream().mapToLong(end -> savedMs(end.timeMs())).summaryStatistics();
+        long nextMs = ends.entrySet().stream()
+                .mapToLong(lane -> nextMs(layout, lane.getKey(), lane.getValue()))
+                .reduce(presentMs, Math::min);
+        return new OfflineTables.Times(lanesMs.getMin(), nextMs, lanesMs.getMax(), presentMs);
     }
 
     /// Whether one lane has begun a version while another has work left for an earlier one. A savepoint has only one.
@@ -99,10 +113,8 @@ public record OfflineCut(
                         .after(reused));
             }
         }
-        long earliestMs =
-                ends.values().stream().mapToLong(LaneEnd::timeMs).min().orElseThrow();
         return new SavedJob(
-                layout.graph().name(), savedMs(earliestMs), true, version.number(), upgrades, stages, ledgerEnd);
+                layout.graph().name(), times().earliestMs(), true, version.number(), upgrades, stages, ledgerEnd);
     }
 
     private Map<Integer, Long> bridgedTo(Layout layout, Stage home, Map<String, Reuse> reused) {

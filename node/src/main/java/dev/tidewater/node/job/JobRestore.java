@@ -261,6 +261,7 @@ public final class JobRestore implements AutoCloseable {
         BinRunner.check(layout);
         BridgeChoices.demand(graph, topics);
         handover.check(layout, old != null);
+        new SharedTables(topics, layout).check(savepoint);
         List<String> othersTopics = Stream.concat(
                         TopicClaims.checkFree(topics, layout, handover.takenBy(layout)).stream(),
                         handover.othersTopics(layout))

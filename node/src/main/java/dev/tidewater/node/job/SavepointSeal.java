@@ -5,10 +5,13 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.SetBack;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.core.savepoint.SavepointSchedule;
+import dev.tidewater.core.table.OfflineTables;
+import dev.tidewater.core.table.SavedTables;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.state.savepoint.SavepointWriter;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /// Makes a job's savepoint whole, whether it is live, final or offline.
@@ -24,8 +27,20 @@ public record SavepointSeal(
     ///
     /// @param landmarks from a [dev.tidewater.core.savepoint.LandmarkSurvey]
     public void put(SavepointWriter writer, SavedJob saved, List<Sighting> landmarks) throws IOException {
-        writer.seal(new SharedTables(topics, layout)
-                .addTo(writer, versions.copyTo(writer, saved), setBacks)
+        put(writer, saved, landmarks, tables -> tables.savedAt(saved.timeMs(), setBacks));
+    }
+
+    /// The same for a job that is down.
+    public void putOffline(SavepointWriter writer, SavedJob saved, List<Sighting> landmarks, OfflineTables.Times times)
+            throws IOException {
+        put(writer, saved, landmarks, tables -> tables.savedOffline(times, setBacks));
+    }
+
+    private void put(
+            SavepointWriter writer, SavedJob saved, List<Sighting> landmarks, Function<SharedTables, SavedTables> cut)
+            throws IOException {
+        SharedTables tables = new SharedTables(topics, layout);
+        writer.seal(tables.addTo(writer, versions.copyTo(writer, saved), () -> cut.apply(tables))
                 .with(landmarks)
                 .scheduled(schedule));
     }

@@ -4,11 +4,11 @@ import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.SetBack;
-import dev.tidewater.core.savepoint.SavedJob;
+import dev.tidewater.core.table.OfflineTables;
+import dev.tidewater.core.table.SavedTables;
 import dev.tidewater.core.table.TableCut;
 import dev.tidewater.core.table.TableFold;
 import dev.tidewater.core.table.TableProgress;
-import dev.tidewater.core.table.TableState;
 import dev.tidewater.core.table.TableUpdate;
 import dev.tidewater.kafka.BlockingLog;
 import dev.tidewater.kafka.Topics;
@@ -17,13 +17,14 @@ import dev.tidewater.state.savepoint.Savepoint;
 import dev.tidewater.state.savepoint.SavepointManifest;
 import dev.tidewater.state.savepoint.SavepointWriter;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /// The work on a job's shared tables that is done outside the sequencer and the writers. Every call blocks.
 public final class SharedTables {
@@ -48,27 +49,25 @@ public final class SharedTables {
         return Math.min(needed[0], most);
     }
 
-    /// The tables as they were just before a time, in the form that a savepoint holds.
-    /// A job that is down settles no more, and the restored one goes on from where it had got.
-    private byte[] savedAt(SavedJob saved, List<SetBack> setBacks) {
-        if (saved.wasOffline()) {
-            TableFold all = new TableFold(setBacks);
-            read(record -> {
-                var _ = all.accept(record.offset(), record.value());
-                return true;
-            });
-            long presentMs = CommandClock.ask(topics, layout.graph().name()).presentMs();
-            Optional<TableUpdate> leapt = TableCut.ofLeapt(all, saved.timeMs(), presentMs);
-            if (leapt.isPresent()) {
-                return leapt.get().encode();
-            }
-        }
-        TableCut cut = new TableCut(saved.timeMs(), setBacks);
+    /// The tables as they were just before a time.
+    SavedTables savedAt(long timeMs, List<SetBack> setBacks) {
+        TableCut cut = new TableCut(timeMs, setBacks);
         read(record -> cut.needsMoreAfter(record.offset(), record.value()));
-        if (!cut.isSettled() && !saved.wasOffline()) {
+        if (!cut.isSettled()) {
             throw new UserError("the shared tables have not been settled up to its time; see `tidewater status`");
         }
-        return cut.whole().encode();
+        return new SavedTables(cut.whole(), List.of());
+    }
+
+    /// The same for a job that is down. It settles no more, and the restored one goes on from where it had got.
+    SavedTables savedOffline(OfflineTables.Times times, List<SetBack> setBacks) {
+        return OfflineTables.find(
+                times,
+                setBacks,
+                visitor -> read(record -> {
+                    visitor.accept(record.value(), record.offset());
+                    return true;
+                }));
     }
 
     private void read(Predicate<LogRecord> goesOn) {
@@ -80,39 +79,70 @@ public final class SharedTables {
         }
     }
 
+    /// Refuses a restore that would leave a table without some of its saved changes.
+    void check(Savepoint savepoint) throws IOException {
+        SavepointManifest.Tables saved = savepoint.manifest().tables();
+        if (saved != null) {
+            var _ = usable(savepoint, saved);
+        }
+    }
+
+    /// A table that is loaded has to be there for every lane, so no time can then be settled beforehand. The other
+    /// tables read their later changes again.
+    private SavedTables usable(Savepoint savepoint, SavepointManifest.Tables saved) throws IOException {
+        SavedTables all = SavedTables.decode(Slice.of(savepoint.code(saved.file())));
+        List<String> declared = List.copyOf(layout.graph().tableTopics());
+        Set<String> kept =
+                all.last().keeping(topic -> keepsRows(topic, saved)).rows().keySet();
+        if (kept.containsAll(declared)) {
+            return all;
+        }
+        for (String topic : all.changedLater()) {
+            if (kept.contains(topic) && !isSame(topic, saved)) {
+                throw new UserError(
+                        ("The savepoint has changes of the shared table '%s' that some of its lanes have yet to meet, and this Kafka does not."
+                                        + " They cannot be kept while another shared table is added. Restore it with the tables that it has,"
+                                        + " and add the other one from a final savepoint.")
+                                .formatted(topic));
+            }
+        }
+        return all.withoutLater();
+    }
+
+    private boolean keepsRows(String topic, SavepointManifest.Tables saved) {
+        return layout.graph().tableTopics().contains(topic)
+                && (isSame(topic, saved)
+                        || layout.spec().beginning().movedTables().contains(topic));
+    }
+
+    private boolean isSame(String topic, SavepointManifest.Tables saved) {
+        return topics.identify(topic).id().equals(saved.topicIds().get(topic));
+    }
+
     /// Begins a restored job's table log with those of a savepoint's tables that the job still has. If an attempt has
     /// been cut short, the next one may call it again.
     void restore(Savepoint savepoint, Consumer<String> progress) throws IOException {
         SavepointManifest.Tables saved = savepoint.manifest().tables();
+        long timeMs = savepoint.job().timeMs();
         if (layout.tableLogs().isEmpty()) {
             return;
         }
-        TableFold earlier = new TableFold(List.of());
-        read(record -> {
-            if (earlier.accept(record.offset(), record.value())
-                    && earlier.state().untilMs() > savepoint.job().timeMs()) {
-                throw new UserError("The job writes to %s, which has been written to before. Delete it."
-                        .formatted(layout.tableLog().topic()));
-            }
-            return true;
-        });
         if (saved == null) {
+            demandNothingAfter(timeMs);
             return;
         }
-        TableState state = TableUpdate.decode(Slice.of(savepoint.code(saved.file())))
-                .applyTo(TableState.NONE)
-                .keeping(layout.graph().tableTopics()::contains);
+
+        SavedTables tables = usable(savepoint, saved);
         Map<String, List<Long>> moved = new TreeMap<>();
-        List<String> remade = new ArrayList<>();
-        state.progress().forEach((topic, read) -> {
-            if (topics.identify(topic).id().equals(saved.topicIds().get(topic))) {
-                return;
-            }
-            if (!layout.spec().beginning().movedTables().contains(topic)) {
-                remade.add(topic);
+        Set<String> kept = new HashSet<>();
+        tables.last().keeping(layout.graph().tableTopics()::contains).progress().forEach((topic, read) -> {
+            if (!keepsRows(topic, saved)) {
                 progress.accept("%s has been made again, so its table is loaded anew, without the saved rows."
                         .formatted(topic));
-            } else {
+                return;
+            }
+            kept.add(topic);
+            if (!isSame(topic, saved)) {
                 moved.put(topic, topics.startOffsets(topic));
                 progress.accept(
                         ("%s is another topic than the saved job read. The table keeps its saved rows, and this topic's records change them."
@@ -124,27 +154,41 @@ public final class SharedTables {
                                                 .toList()));
             }
         });
+
         // A new source's earlier records count a millisecond before the savepoint's time, and need its rows by then.
-        long settledMs = Math.min(state.untilMs(), savepoint.job().timeMs() - 1);
+        List<TableUpdate> updates = tables.restored(
+                timeMs - 1, state -> state.keeping(kept::contains).movedTo(moved));
+        demandNothingAfter(Math.max(timeMs, updates.getLast().untilMs()));
         try (BlockingLog log = new BlockingLog(topics)) {
-            TableUpdate.whole(
-                            TableUpdate.Made.TIMELESS,
-                            0,
-                            state.keeping(topic -> !remade.contains(topic))
-                                    .movedTo(moved)
-                                    .cutAt(settledMs))
-                    .recordsAt(log.end(layout.tableLog()))
-                    .forEach(record -> log.append(layout.tableLog(), record));
+            long end = log.end(layout.tableLog());
+            for (TableUpdate update : updates) {
+                for (byte[] record : update.recordsAt(end)) {
+                    log.append(layout.tableLog(), record);
+                    end++;
+                }
+            }
         }
     }
 
+    private void demandNothingAfter(long timeMs) {
+        TableFold earlier = new TableFold(List.of());
+        read(record -> {
+            if (earlier.accept(record.offset(), record.value())
+                    && earlier.state().untilMs() > timeMs) {
+                throw new UserError("The job writes to %s, which has been written to before. Delete it."
+                        .formatted(layout.tableLog().topic()));
+            }
+            return true;
+        });
+    }
+
     /// Adds the job's tables, if it has any, to a savepoint that is about to be sealed.
-    public SavepointManifest addTo(SavepointWriter savepoint, SavepointManifest manifest, List<SetBack> setBacks)
+    SavepointManifest addTo(SavepointWriter savepoint, SavepointManifest manifest, Supplier<SavedTables> saved)
             throws IOException {
         if (layout.tableLogs().isEmpty()) {
             return manifest;
         }
-        byte[] content = savedAt(manifest.job(), setBacks);
+        byte[] content = saved.get().encode();
         String name = VersionFiles.nameOf(content);
         savepoint.putCode(name, content);
         Map<String, String> ids = new TreeMap<>();

@@ -101,7 +101,7 @@ public final class OfflineSavepoint {
                             versions,
                             logbook.setBacks(),
                             stored.cluster().savepoints().schedule())
-                    .put(writer, saved, found.landmarks());
+                    .putOffline(writer, saved, found.landmarks(), cut.times());
             return saved;
         } catch (IOException e) {
             throw new UncheckedIOException(e);

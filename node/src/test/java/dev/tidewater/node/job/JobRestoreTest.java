@@ -32,6 +32,7 @@ import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.core.savepoint.SavedStage;
 import dev.tidewater.core.savepoint.SavepointSchedule;
 import dev.tidewater.core.savepoint.Share;
+import dev.tidewater.core.table.OfflineTables;
 import dev.tidewater.core.table.TableFold;
 import dev.tidewater.core.table.TableProgress;
 import dev.tidewater.core.table.TableState;
@@ -130,6 +131,9 @@ class JobRestoreTest {
                         flow.source("NAME-pays", text, text)
                                 .join("rated", flow.sharedTable("NAME-rates", text, text), (key, _) -> key, String::concat)
                                 .sink("NAME-paid", text);
+                        if (params.text("shared", "").equals("more")) {
+                            var _ = flow.sharedTable("NAME-fees", text, text);
+                        }
                     }
                     if (!params.text("compacted", "").isEmpty()) {
                         var text = Codecs.strings();
@@ -544,6 +548,40 @@ class JobRestoreTest {
         assertThat(heir.beginning().movedTables()).isEmpty();
     }
 
+    @Test
+    void soDoTheChangesThatALaggingLaneHasYetToMeet() throws IOException {
+        TableDraft changed = new TableDraft(rates());
+        assertThat(changed.put("gbp".getBytes(UTF_8), "1.15".getBytes(UTF_8))).isNull();
+        Config config = tablesConfig("lagged");
+        String last = saveTables("lagged", topic -> topic.startsWith("lagged"), rates(), rates(), changed.rows());
+        new TopicSetup(kafka)
+                .create(List.of(new Topic("lagged-fees", 1, Topic.Use.SOURCE)), JobCreation.durability(config));
+        String store = dir.resolve("lagged-next").toString();
+
+        assertThatThrownBy(() -> restore(last, config, Map.of("store", store, "param.shared", "more")))
+                .hasMessageContaining("changes of the shared table 'lagged-rates'");
+        assertThat(kafka.names()).doesNotContain("lagged.tables");
+
+        restore(last, config, Map.of("store", store));
+        TableFold fold = new TableFold(List.of());
+        Map<Long, Integer> rows = new HashMap<>();
+        try (BlockingLog log = new BlockingLog(kafka)) {
+            log.readWhile(new Partition("lagged.tables", 0), 0, record -> {
+                assertThat(fold.accept(record.offset(), record.value())).isTrue();
+                rows.put(
+                        fold.fromMs(),
+                        requireNonNull(fold.state().rows().get("lagged-rates"))
+                                .all()
+                                .size());
+                return true;
+            });
+        }
+        assertThat(rows).isEqualTo(Map.of(0L, 1, TIME_MS + 1_000, 2));
+        assertThat(requireNonNull(fold.state().progress().get("lagged-rates")).places())
+                .map(TableProgress.Place::offset)
+                .containsExactly(0L);
+    }
+
     private static Rows rates() {
         TableDraft rates = new TableDraft(Rows.NONE);
         assertThat(rates.put("usd".getBytes(UTF_8), "0.90".getBytes(UTF_8))).isNull();
@@ -552,25 +590,41 @@ class JobRestoreTest {
 
     /// Saves a job with both kinds of table, deletes some topics, makes those of the tables again, and restores it.
     private static JobSpec restoreTablesWithout(String name, Predicate<String> isDeleted) throws IOException {
-        Config config = config(name, "List").with(Map.of("param.joins", "old", "param.shared", "yes"));
+        String last = saveTables(name, isDeleted, rates());
+        return restore(
+                        last,
+                        tablesConfig(name),
+                        Map.of("store", dir.resolve(name + "-next").toString()))
+                .spec();
+    }
+
+    private static Config tablesConfig(String name) throws IOException {
+        return config(name, "List").with(Map.of("param.joins", "old", "param.shared", "yes"));
+    }
+
+    /// @param versions the shared table's rows up to the savepoint's time, and in each second after it
+    private static String saveTables(String name, Predicate<String> isDeleted, Rows... versions) throws IOException {
+        Config config = tablesConfig(name);
         List<Topic> tables = List.of(
                 new Topic(name + "-rows", 1, Topic.Use.SOURCE), new Topic(name + "-rates", 1, Topic.Use.SOURCE));
         TopicSetup setup = new TopicSetup(kafka);
         setup.create(tables, JobCreation.durability(config));
         JobRecord old = JobCreation.ensure(config, _ -> {});
-        TableState state = new TableState(TIME_MS, Map.of(name + "-rates", rates()), Map.of())
-                .movedTo(Map.of(name + "-rates", List.of(7L)));
         try (BlockingLog log = new BlockingLog(kafka)) {
-            TableUpdate.whole(TableUpdate.Made.TIMELESS, 0, state)
-                    .recordsAt(0)
-                    .forEach(record -> log.append(new Partition(name + ".tables", 0), record));
+            for (int index = 0; index < versions.length; index++) {
+                TableState state = new TableState(
+                                TIME_MS + 1_000L * index, Map.of(name + "-rates", versions[index]), Map.of())
+                        .movedTo(Map.of(name + "-rates", List.of(7L)));
+                TableUpdate.whole(TableUpdate.Made.TIMELESS, 0, state)
+                        .recordsAt(index)
+                        .forEach(record -> log.append(new Partition(name + ".tables", 0), record));
+            }
         }
         String last = save(config, old, name + "-last", 0L, 0);
         setup.delete(kafka.names().stream().filter(isDeleted).toList());
         setup.create(
                 tables.stream().filter(table -> isDeleted.test(table.name())).toList(), JobCreation.durability(config));
-        return restore(last, config, Map.of("store", dir.resolve(name + "-next").toString()))
-                .spec();
+        return last;
     }
 
     private static TableState firstTablesIn(String topic) {
@@ -762,13 +816,15 @@ class JobRestoreTest {
         try (KafkaLog log = openLog()) {
             LandmarkSurvey survey = new LandmarkSurvey(log, layout, saved, List.of(), 0);
             log.await("landmarks", CleanStop.PATIENCE, () -> survey.advance() != null);
-            new SavepointSeal(
-                            kafka,
-                            layout,
-                            new VersionStore(job, code, layout.graph(), job.store(), dir),
-                            List.of(),
-                            null)
-                    .put(writer, saved, requireNonNull(survey.advance()).landmarks());
+            SavepointSeal seal = new SavepointSeal(
+                    kafka, layout, new VersionStore(job, code, layout.graph(), job.store(), dir), List.of(), null);
+            List<Sighting> landmarks = requireNonNull(survey.advance()).landmarks();
+            long timeMs = saved.timeMs();
+            if (saved.wasOffline()) {
+                seal.putOffline(writer, saved, landmarks, new OfflineTables.Times(timeMs, timeMs, timeMs, timeMs));
+            } else {
+                seal.put(writer, saved, landmarks);
+            }
         }
     }
 

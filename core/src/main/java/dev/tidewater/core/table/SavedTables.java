@@ -1,0 +1,75 @@
+package dev.tidewater.core.table;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.wire.ByteReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+
+/// The shared tables in a savepoint.
+///
+/// @param first a whole update, with the rows that its earliest lane goes on with
+/// @param later the changes that lanes have yet to meet, each with its time. Only an offline savepoint has any.
+public record SavedTables(TableUpdate first, List<TableUpdate> later) {
+    public static SavedTables decode(Slice file) {
+        ByteReader in = new ByteReader().reset(file);
+        TableUpdate first = TableUpdate.read(in);
+        List<TableUpdate> later = new ArrayList<>();
+        while (in.remaining() > 0) {
+            later.add(TableUpdate.read(in));
+        }
+        return new SavedTables(first, later);
+    }
+
+    public byte[] encode() {
+        ByteWriter out = new ByteWriter();
+        Slice.of(first.encode()).copyTo(out);
+        later.forEach(update -> Slice.of(update.encode()).copyTo(out));
+        return out.toArray();
+    }
+
+    /// The same without the later changes, which then have to be read again.
+    public SavedTables withoutLater() {
+        return new SavedTables(first, List.of());
+    }
+
+    /// The topics of the tables that have later changes.
+    public Set<String> changedLater() {
+        return later.stream()
+                .flatMap(update -> update.head.tables().stream())
+                .map(TableUpdate.Section::topic)
+                .collect(Collectors.toSet());
+    }
+
+    /// The tables after all changes.
+    public TableState last() {
+        TableState state = first.applyTo(TableState.NONE);
+        for (TableUpdate update : later) {
+            state = update.applyTo(state);
+        }
+        return state;
+    }
+
+    /// The updates that begin a restored job's table log. They settle no more time than their changes need.
+    ///
+    /// @param openMs the first time that is to stay open if no change has a later one
+    /// @param adapted gives a saved state as the restored job is to have it
+    public List<TableUpdate> restored(long openMs, UnaryOperator<TableState> adapted) {
+        List<TableUpdate> updates = new ArrayList<>();
+        TableState state = first.applyTo(TableState.NONE);
+        TableUpdate pending = first;
+        long fromMs = 0;
+        for (TableUpdate next : later) {
+            updates.add(pending.leadingTo(fromMs, adapted.apply(state).cutAt(next.head.fromMs())));
+            pending = next;
+            fromMs = next.head.fromMs();
+            state = next.applyTo(state);
+        }
+        long untilMs = later.isEmpty() ? Math.min(state.untilMs(), openMs) : fromMs;
+        updates.add(pending.leadingTo(fromMs, adapted.apply(state).cutAt(untilMs)));
+        return updates;
+    }
+}
