@@ -55,6 +55,14 @@ final class RestoreOptions {
                     "With --from: whether a bridged topic's records from before the savepoint's time count at that time, or are late.")
     final Map<String, Allowances.Early> earlyInput = new TreeMap<>();
 
+    @Option(
+            names = "--whole-table",
+            paramLabel = "TOPIC",
+            split = ",",
+            description =
+                    "With --from, on another Kafka: states that this topic has all rows of a shared table that the savepoint lacks.")
+    final List<String> wholeTables = new ArrayList<>();
+
     @Option(names = "--move-keys", description = "With --from: lets keys move to other partitions of the sinks.")
     boolean movesKeys;
 
@@ -97,7 +105,7 @@ final class RestoreOptions {
                     || movesKeys
                     || undoes
                     || !earlyInput.isEmpty()
-                    || !Stream.of(droppedState, droppedParams, newInput, lostOutput, sameMeaning, revived)
+                    || !Stream.of(droppedState, droppedParams, newInput, wholeTables, lostOutput, sameMeaning, revived)
                             .allMatch(List::isEmpty)) {
                 throw command.misuse("Those options are for a restore. Name its savepoint with --from.");
             }
@@ -111,6 +119,6 @@ final class RestoreOptions {
                 new Consent(sameMeaning, revived),
                 Set.copyOf(droppedState),
                 Set.copyOf(droppedParams),
-                new Allowances(Set.copyOf(newInput), Map.copyOf(earlyInput), movesKeys, Set.copyOf(lostOutput))));
+                new Allowances(Set.copyOf(newInput), Map.copyOf(earlyInput), movesKeys, Set.copyOf(lostOutput), Set.copyOf(wholeTables))));
     }
 }

@@ -39,7 +39,7 @@ class AnotherKafkaTest {
     private static final Allowances NEW_INPUT = allowing(Map.of());
 
     private static Allowances allowing(Map<String, Allowances.Early> early) {
-        return new Allowances(Set.of("in", "rows"), early, false, Set.of());
+        return new Allowances(Set.of("in", "rows"), early, false, Set.of(), Set.of());
     }
 
     private static Shop bridging(BridgeTime time) {

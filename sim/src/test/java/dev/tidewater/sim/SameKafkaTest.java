@@ -59,7 +59,7 @@ class SameKafkaTest {
             Savepoint last = shop.stop();
             assertThatThrownBy(() -> shop.restore(last, shop.kafka(), Allowances.NONE, graph, 3))
                     .hasMessageContainingAll("multiple of 2 lanes", "--move-keys");
-            shop.restore(last, shop.kafka(), new Allowances(Set.of(), Map.of(), true, Set.of()), graph, 3);
+            shop.restore(last, shop.kafka(), new Allowances(Set.of(), Map.of(), true, Set.of(), Set.of()), graph, 3);
             sendToAllKeys(shop);
             assertThat(Shop.read(shop.kafka(), "out"))
                     .hasSize(60)
@@ -78,7 +78,7 @@ class SameKafkaTest {
 
             assertThatThrownBy(() -> shop.restore(last, shop.kafka(), Allowances.NONE))
                     .hasMessageContaining("out-0 has lost output");
-            shop.restore(last, shop.kafka(), new Allowances(Set.of(), Map.of(), false, Set.of("out")));
+            shop.restore(last, shop.kafka(), new Allowances(Set.of(), Map.of(), false, Set.of("out"), Set.of()));
             sendToAllKeys(shop);
             assertThat(Shop.read(shop.kafka(), "out")).hasSize(20).containsOnly(" 2");
         }

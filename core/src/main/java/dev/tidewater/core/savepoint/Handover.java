@@ -300,7 +300,7 @@ public record Handover(
         }
         if (succession.shared().isEmpty()) {
             layout.graph().tableTopics().stream()
-                    .filter(this::isMovedTable)
+                    .filter(topic -> isMovedTable(topic) && !allowed.wholeTables().contains(topic))
                     .forEach(topic -> checkNewInput(layout, topic));
         }
     }

@@ -260,6 +260,7 @@ public final class JobRestore implements AutoCloseable {
                         .orElseThrow();
         BinRunner.check(layout);
         BridgeChoices.demand(graph, topics);
+        new SharedTables(topics, layout).demandRows(savepoint.manifest(), request.allowed().wholeTables());
         handover.check(layout, old != null);
         new SharedTables(topics, layout).check(savepoint);
         List<String> othersTopics = Stream.concat(
@@ -333,6 +334,9 @@ public final class JobRestore implements AutoCloseable {
                     goesOn
                             ? "Scheduled savepoints go on, to " + schedule.url()
                             : "This job has no schedule of savepoints, since the saved one may still follow its own. Give `tidewater savepoint schedule`.");
+        } else if (old == null && former != null && former.layout().graph().rules() < Rules.SIXTH) {
+            progress.accept(
+                    "A savepoint from before 0.6.0 does not say whether its job had a schedule of savepoints. If it had, give `tidewater savepoint schedule`.");
         }
         return goesOn ? schedule : null;
     }

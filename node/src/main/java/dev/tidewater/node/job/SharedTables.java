@@ -1,5 +1,6 @@
 package dev.tidewater.node.job;
 
+import java.util.Set;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Layout;
@@ -117,6 +118,22 @@ public final class SharedTables {
 
     private boolean isSame(String topic, SavepointManifest.Tables saved) {
         return topics.identify(topic).id().equals(saved.topicIds().get(topic));
+    }
+
+    /// Refuses to move a table without its rows, which an offline savepoint of release 0.5.0 lacks.
+    ///
+    /// @param whole see [dev.tidewater.core.savepoint.Allowances#wholeTables]
+    void demandRows(SavepointManifest saved, Set<String> whole) {
+        List<String> lacking = saved.tables() == null ? layout.spec().beginning().movedTables() : List.of();
+        if (!lacking.containsAll(whole)) {
+            throw new UserError("--whole-table is only for a shared table whose rows the savepoint lacks on another Kafka.");
+        }
+        if (!whole.containsAll(lacking)) {
+            throw new UserError(
+                    ("The savepoint has no rows of the shared tables %1$s, and this Kafka has other topics. Take the savepoint again with"
+                                    + " this release. Or send all rows to those topics, and add --whole-table %1$s.")
+                            .formatted(String.join(",", lacking)));
+        }
     }
 
     /// Begins a restored job's table log with those of a savepoint's tables that the job still has. If an attempt has

@@ -539,6 +539,33 @@ class JobRestoreTest {
     }
 
     @Test
+    void aSharedTableIsMovedWithoutItsRowsOnlyIfTheNewTopicIsSaidToHaveThem() throws IOException {
+        Config config = config("rowless", "List").with(Map.of("param.shared", "yes"));
+        List<Topic> table = List.of(new Topic("rowless-rates", 1, Topic.Use.SOURCE));
+        TopicSetup setup = new TopicSetup(kafka);
+        setup.create(table, JobCreation.durability(config));
+        JobRecord old = JobCreation.ensure(config, _ -> {});
+        String url = save(config, old, "rowless-last", 0L, 0);
+        SavepointManifest saved = Savepoint.open(CheckpointStore.attach(url)).manifest();
+        Files.delete(Path.of(url, "savepoint", "manifest.json"));
+        SavepointWriter writer = new SavepointWriter(CheckpointStore.attach(url), old.id());
+        JobCode code = JobCode.load(config);
+        writer.seal(new VersionStore(old, code, code.graph(old.params()), old.store(), dir).copyTo(writer, saved.job()));
+        setup.delete(kafka.names().stream().filter(name -> name.startsWith("rowless")).toList());
+        setup.create(table, JobCreation.durability(config));
+        Config next = config.with(Map.of("store", dir.resolve("rowless-next").toString()));
+
+        assertThatThrownBy(() -> restore(url, next, Map.of())).hasMessageContaining("--whole-table rowless-rates");
+
+        append("rowless-rates");
+        Allowances whole = new Allowances(Set.of(), Map.of(), false, Set.of(), Set.of("rowless-rates"));
+        try (JobRestore restore =
+                JobRestore.open(new RestoreRequest(url, 0, 1, dir, Consent.NONE, Set.of(), Set.of(), whole))) {
+            assertThat(restore.ensure(next, _ -> {})).isPresent();
+        }
+    }
+
+    @Test
     void aSharedTableIsLoadedAnewIfItsTopicWasMadeAgainOnTheSameKafka() throws IOException {
         JobSpec heir = restoreTablesWithout("remade", "remade-rates"::equals);
 
