@@ -5,4 +5,4 @@
 - **Cause.** That release does not write the schedule to a savepoint, and another Kafka has no ledger to read it from. So no program could carry it over.
 - **Fix.** The restore says that it cannot know, and names the command.
 - **Cost.** None.
-- **Test.** None. The find's script shows the line.
+- **Test.** `JobRestoreTest.aMoveByAnEarlierReleasesSavepointSaysThatItKnowsOfNoSchedule`.

@@ -119,6 +119,11 @@ final class RestoreOptions {
                 new Consent(sameMeaning, revived),
                 Set.copyOf(droppedState),
                 Set.copyOf(droppedParams),
-                new Allowances(Set.copyOf(newInput), Map.copyOf(earlyInput), movesKeys, Set.copyOf(lostOutput), Set.copyOf(wholeTables))));
+                new Allowances(
+                        Set.copyOf(newInput),
+                        Map.copyOf(earlyInput),
+                        movesKeys,
+                        Set.copyOf(lostOutput),
+                        Set.copyOf(wholeTables))));
     }
 }

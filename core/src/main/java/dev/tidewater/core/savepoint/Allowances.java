@@ -11,7 +11,11 @@ import java.util.Set;
 /// @param lostOutput the sinks that may go on without output that they have lost
 /// @param wholeTables the shared tables whose new topics hold all rows, where the savepoint has none
 public record Allowances(
-        Set<String> newInput, Map<String, Early> earlyInput, boolean movesKeys, Set<String> lostOutput, Set<String> wholeTables) {
+        Set<String> newInput,
+        Map<String, Early> earlyInput,
+        boolean movesKeys,
+        Set<String> lostOutput,
+        Set<String> wholeTables) {
     public static final Allowances NONE = new Allowances(Set.of(), Map.of(), false, Set.of(), Set.of());
 
     public enum Early {

@@ -300,7 +300,8 @@ public record Handover(
         }
         if (succession.shared().isEmpty()) {
             layout.graph().tableTopics().stream()
-                    .filter(topic -> isMovedTable(topic) && !allowed.wholeTables().contains(topic))
+                    .filter(topic ->
+                            isMovedTable(topic) && !allowed.wholeTables().contains(topic))
                     .forEach(topic -> checkNewInput(layout, topic));
         }
     }

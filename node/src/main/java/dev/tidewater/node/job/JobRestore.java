@@ -260,7 +260,8 @@ public final class JobRestore implements AutoCloseable {
                         .orElseThrow();
         BinRunner.check(layout);
         BridgeChoices.demand(graph, topics);
-        new SharedTables(topics, layout).demandRows(savepoint.manifest(), request.allowed().wholeTables());
+        new SharedTables(topics, layout)
+                .demandRows(savepoint.manifest(), request.allowed().wholeTables());
         handover.check(layout, old != null);
         new SharedTables(topics, layout).check(savepoint);
         List<String> othersTopics = Stream.concat(

@@ -1,6 +1,5 @@
 package dev.tidewater.node.job;
 
-import java.util.Set;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Layout;
@@ -124,9 +123,11 @@ public final class SharedTables {
     ///
     /// @param whole see [dev.tidewater.core.savepoint.Allowances#wholeTables]
     void demandRows(SavepointManifest saved, Set<String> whole) {
-        List<String> lacking = saved.tables() == null ? layout.spec().beginning().movedTables() : List.of();
+        List<String> lacking =
+                saved.tables() == null ? layout.spec().beginning().movedTables() : List.of();
         if (!lacking.containsAll(whole)) {
-            throw new UserError("--whole-table is only for a shared table whose rows the savepoint lacks on another Kafka.");
+            throw new UserError(
+                    "--whole-table is only for a shared table whose rows the savepoint lacks on another Kafka.");
         }
         if (!whole.containsAll(lacking)) {
             throw new UserError(

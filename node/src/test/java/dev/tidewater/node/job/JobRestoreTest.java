@@ -17,6 +17,7 @@ import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Layout;
@@ -550,8 +551,11 @@ class JobRestoreTest {
         Files.delete(Path.of(url, "savepoint", "manifest.json"));
         SavepointWriter writer = new SavepointWriter(CheckpointStore.attach(url), old.id());
         JobCode code = JobCode.load(config);
-        writer.seal(new VersionStore(old, code, code.graph(old.params()), old.store(), dir).copyTo(writer, saved.job()));
-        setup.delete(kafka.names().stream().filter(name -> name.startsWith("rowless")).toList());
+        writer.seal(
+                new VersionStore(old, code, code.graph(old.params()), old.store(), dir).copyTo(writer, saved.job()));
+        setup.delete(kafka.names().stream()
+                .filter(name -> name.startsWith("rowless"))
+                .toList());
         setup.create(table, JobCreation.durability(config));
         Config next = config.with(Map.of("store", dir.resolve("rowless-next").toString()));
 
@@ -563,6 +567,35 @@ class JobRestoreTest {
                 JobRestore.open(new RestoreRequest(url, 0, 1, dir, Consent.NONE, Set.of(), Set.of(), whole))) {
             assertThat(restore.ensure(next, _ -> {})).isPresent();
         }
+    }
+
+    @Test
+    void aMoveByAnEarlierReleasesSavepointSaysThatItKnowsOfNoSchedule() throws IOException {
+        Config config = config("silent", "List");
+        JobRecord job = JobCreation.ensure(config, _ -> {});
+        JobSpec own = job.spec();
+        JobSpec fifth = new JobSpec(
+                own.lanes(),
+                own.bins(),
+                own.exchangeLanes(),
+                own.exchangeBins(),
+                own.secret(),
+                Map.of(),
+                Formats.FIFTH);
+        String url = save(config, job.with(new JobRecord.Incarnation(fifth, job.topics()), null), "silent-last", 0L, 0);
+        new TopicSetup(kafka)
+                .delete(kafka.names().stream()
+                        .filter(name -> name.startsWith("silent"))
+                        .toList());
+        List<String> said = new ArrayList<>();
+
+        try (JobRestore restore = JobRestore.open(
+                new RestoreRequest(url, 0, 1, dir, Consent.NONE, Set.of(), Set.of(), Allowances.NONE))) {
+            var _ = restore.ensure(
+                    config.with(Map.of("store", dir.resolve("silent-2").toString())), said::add);
+        }
+
+        assertThat(said).anyMatch(line -> line.contains("tidewater savepoint schedule"));
     }
 
     @Test
