@@ -6,5 +6,9 @@
 - **How it showed.** A job had a source, and a bridge with an hour's lateness. `savepoint --final` stopped the source's output within seconds and then stayed at 0 B, while `status` listed no problem.
 - **Cause.** A savepoint has one logical time. It cannot lie before the present, which the source has passed, and the bridge gets there only after its lateness.
 - **Fix.** `status` names the bridge, how far it has to go, and how to cancel.
-- **Still open.** The source's output stops that much sooner than the bridge's. Letting it go on would repeat output after a restore, and hurrying the bridge would make prompt records late. Each stage would need a time of its own, as in a resize's pause. That changes what a savepoint means to every reader of it, and was not tried.
+- **Still open.** The source's output stops that much sooner than the bridge's. No savepoint with one time T can avoid that:
+  - T cannot be before the command, since the source's output up to then has been sent, and a restored job would send it again.
+  - The source cannot be answered beyond T, for the same reason.
+  - The bridge cannot reach T before its lateness has passed, since a record from before T may still come in time.
+- **Not tried.** A time for each stage would avoid it, but is a new kind of savepoint, whose meaning changes for restores, upgrades, shared tables and `verify`. An offline savepoint already cuts each lane at its own time, and waits for no lateness.
 - **Test.** `LateBridgeSavepointTest`, whose second case is expected to fail.

@@ -62,3 +62,5 @@ Two tests of `UserFaultsTest` had their first misplaced records on a proven sour
 found that weaker. So `MisplacedRecordsTest` runs the first in its old order too, where only records from before the first copy may be late, and every later one must have its own timestamp. It also has the large record meet a proven source. And `StraysTest.andTheirOrderOnASoundCluster` is expected to fail.
 
 **Ended** in 0.5.0 by [declared partitioning](../declared-partitioning.md). A source waits unless its job says otherwise, and no trial ends the wait.
+
+In a rolling upgrade from an earlier release, records still count by that release's rules until its last node is gone. No later program can avoid that: the old workers compute those results and send them, and any other owner must repeat them in a replay. They are the results that the job would have had without the upgrade.

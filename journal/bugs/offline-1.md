@@ -4,5 +4,9 @@
 - **Cause.** A leapt lane has closed windows in the future, and sent their totals to a stage that has not leapt. A total names the old job's bins and version, and covers records that may wait beside it.
 - **Fix.** The export drops what the widest totals cover, and `WaitingTotals` merges those into their windows. A proven merge gives the same bytes in any order.
 - **Not chosen.** A new kind of item would have needed support in the format, the restore and the reference.
-- **Cost.** The export holds one bin's windows of such a stage in memory. A total that has not leapt is still refused if its window could close before the total's time. That job can take a final savepoint.
-- **Test.** `OfflineTranslatorTest.soDoesATotal`.
+- **Second fix.** A total that had not leapt was refused whenever it would have given its window another closing time. That does not matter if the window is open at the total's time, so it is now merged.
+- **Still open.** Such a total is refused if its window closes before the total's time, or if a waiting record may open that window with another closing time. That takes late values, and a stage that waits for a slow sender.
+  The window then has two results, but a savepoint holds one total for each key and window, and a total cannot be turned back into its values. Merging it anyway, as after a leap, would give one result in the place of two. Holding it needs the new kind of item, which was not tried.
+  The refusal changes nothing, and such a job can take a final savepoint.
+- **Cost.** The export holds one bin's windows of such a stage in memory.
+- **Tests.** `OfflineTranslatorTest.soDoesATotal` and the case after it. `orOpensItAgain` is expected to fail.

@@ -9,3 +9,10 @@
 - **Tests.** `FerryTest.aMirrorDoesNotLeapWhileItsRecordsAreOlderThanAnOddOne` and `norWhileTheyAreStampedInWholeMinutes`.
 
 **Ended in 0.5.0** by [declared time](../declared-bridge-time.md). `Dating` is gone, and no record is judged by its neighbours.
+
+## What is left in a job from before 0.5.0
+
+Until such a job declares a lateness, a pause of 5 s in its mirror takes its time to the present, and later records count on arrival. `status` asks for the declaration as long as the topic is behind. `ArrearsTest` pins it.
+
+No program can avoid that. The manual of 0.4.0 promises that time leaps to the present 5 s after a history ends, which is what closes the last windows of a replay. A mirror that pauses and a replay that has ended leave the same log for as long as the pause lasts.
+Holding time for the mirror would thus hold the replay's windows for good, and keeping the lag would hold them for the history's age. Only the job's author knows which it is, and [declares it](../declared-bridge-time.md).

@@ -14,7 +14,8 @@ record LatestRows<K, V, T, R>(LookingUp<K, V, T, R> rows)
     /// It is read only for a key without a row, so a new row need not remove it.
     private static final ValueState<Long> REJECTED_MS = new ValueState<>("last-rejected-change", Codecs.longs());
 
-    /// For each partition, the key's latest change, for as long as an earlier one may still come.
+    /// For each partition, the key's latest change, for as long as an earlier one may still come. Each has one
+    /// timer.
     private static final MapState<Integer, byte[]> OVERTAKERS =
             new MapState<>("overtakers", Codecs.ints(), Codecs.bytes());
 
@@ -24,9 +25,13 @@ record LatestRows<K, V, T, R>(LookingUp<K, V, T, R> rows)
     /// The tag of the timer that removes those. Any other tag is a partition.
     private static final long LOAD_ENDS = -1;
 
+    /// That time of the last of those. A change with no place was copied before any that has one, by an earlier
+    /// release.
+    private static final ValueState<Long> OVERTAKES_TO_MS = new ValueState<>("overtakes-to", Codecs.longs());
+
     @Override
     public List<State> states() {
-        return List.of(rows.row(), REJECTED_MS, OVERTAKERS, RIVALS);
+        return List.of(rows.row(), REJECTED_MS, OVERTAKERS, OVERTAKES_TO_MS, RIVALS);
     }
 
     @Override
@@ -39,7 +44,10 @@ record LatestRows<K, V, T, R>(LookingUp<K, V, T, R> rows)
 
     private void apply(TableChange<T> change, Context<K, R> context) {
         ChangePlace place = change.place();
-        if (place != null && !(place.isLoaded() ? winsLoad(place, context) : isLatest(place, context))) {
+        boolean counts = place == null
+                ? context.get(OVERTAKES_TO_MS) == null
+                : place.isLoaded() ? winsLoad(place, context) : isLatest(place, context);
+        if (!counts) {
             return;
         }
         rows.apply(change, context);
@@ -65,7 +73,10 @@ record LatestRows<K, V, T, R>(LookingUp<K, V, T, R> rows)
         }
         if (place.overtakesToMs() > context.timeMs()) {
             context.put(OVERTAKERS, place.partition(), place.toBytes());
-            context.setTimer(place.overtakesToMs() + 1, place.partition());
+            context.put(OVERTAKES_TO_MS, place.overtakesToMs());
+            if (overtaker == null) {
+                context.setTimer(place.overtakesToMs() + 1, place.partition());
+            }
         }
         return true;
     }
@@ -86,8 +97,14 @@ record LatestRows<K, V, T, R>(LookingUp<K, V, T, R> rows)
             return;
         }
         ChangePlace overtaker = overtakerIn((int) tag, context);
-        if (overtaker != null && overtaker.overtakesToMs() < context.timeMs()) {
-            context.remove(OVERTAKERS, (int) tag);
+        if (overtaker != null && overtaker.overtakesToMs() >= context.timeMs()) {
+            context.setTimer(overtaker.overtakesToMs() + 1, tag);
+            return;
+        }
+        context.remove(OVERTAKERS, (int) tag);
+        Long lastMs = context.get(OVERTAKES_TO_MS);
+        if (lastMs != null && lastMs < context.timeMs()) {
+            context.remove(OVERTAKES_TO_MS);
         }
     }
 

@@ -43,9 +43,11 @@ final class Ordering<K, V> implements KeyedFunction<K, V, Ordering.Sorted<V>>, S
         }
     }
 
+    /// All held values move or none, so that they stay in order. After a leap that is shorter than the delay, some may
+    /// be from before it, and have to wait for their own times.
     @Override
     public long timerWithout(Leap leap, long timeMs, long tag) {
-        return leap.endMs(timeMs, delayMs);
+        return leap.byMs() >= delayMs ? leap.dueMs(timeMs) : timeMs;
     }
 
     @Override

@@ -101,6 +101,30 @@ class AfterLeapTest {
                 .isEmpty();
     }
 
+    @Test
+    void valuesFromBeforeALeapAndFromWithinItStayInOrder() throws IOException {
+        Shop.Reading ordering = flow -> source(flow)
+                .orderBy("sort", Long::parseLong, Duration.ofMinutes(2), TEXT)
+                .inOrder();
+        try (Shop shop = new Shop(1, ordering)) {
+            String before = Long.toString(shop.scheduler.wallMs());
+            shop.send(shop.kafka(), "in", before);
+            shop.pass(1);
+            shop.scheduler.stepWallClocks(MINUTE.toMillis());
+            shop.pass(1);
+            String within = Long.toString(shop.scheduler.wallMs() - 30_000);
+            shop.send(shop.kafka(), "in", within);
+            shop.pass(2);
+            shop.scheduler.stepWallClocks(-MINUTE.toMillis());
+            shop.pass(2);
+
+            shop.restore(shop.offline.save(() -> {}).orElseThrow(), shop.kafka(), Allowances.NONE);
+            shop.pass(150);
+
+            assertThat(Shop.read(shop.kafka(), "out")).containsExactly(before + " 1", within + " 2");
+        }
+    }
+
     /// One record comes in the leap, and any others two minutes after the restore.
     private static List<String> answersAround(long leapMs, Shop.Reading reading, String... later) throws IOException {
         try (Shop shop = new Shop(1, reading)) {

@@ -64,6 +64,7 @@ final class WaitingTotals {
         for (Map.Entry<Long, byte[]> part : total.windows().entrySet()) {
             Name name = nameOf(key, part.getKey());
             long closingMs = combination.operator().closingMs(name.startMs(), timeMs);
+            boolean wasOpen = rows.containsKey(name);
             Row merged = rows.merge(
                     name,
                     new Row(Slice.of(key.toArray()), closingMs - backMs, Slice.of(part.getValue())),
@@ -81,16 +82,18 @@ final class WaitingTotals {
                                                             codec, open.total().toArray()),
                                                     Codecs.decode(
                                                             codec, more.total().toArray()))))));
-            if (backMs == 0
-                    && (merged.closingMs() != closingMs
-                            || combination
-                                            .operator()
-                                            .closingMs(name.startMs(), firstRecordsMs.getOrDefault(name.key(), timeMs))
-                                    != closingMs)) {
+            if (backMs == 0 && (wasOpen ? merged.closingMs() <= timeMs : mayOpenSooner(name, timeMs))) {
                 return false;
             }
         }
         return true;
+    }
+
+    /// Whether a waiting record could open the window first, and give it another closing time.
+    private boolean mayOpenSooner(Name name, long timeMs) {
+        long firstMs = firstRecordsMs.getOrDefault(name.key(), timeMs);
+        return combination.operator().closingMs(name.startMs(), firstMs)
+                != combination.operator().closingMs(name.startMs(), timeMs);
     }
 
     /// Passes on the windows that it has kept, and is then ready for the next bin.

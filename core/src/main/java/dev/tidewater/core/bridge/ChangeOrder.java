@@ -9,17 +9,27 @@ import java.util.Map;
 /// differ.
 final class ChangeOrder {
     private final Map<Integer, Long> latestMs;
+    private long placedFromMs;
 
     /// Takes an earlier ferry's [Progress#waitingMs].
     ChangeOrder(Map<Integer, Long> earlierMs) {
         this.latestMs = new HashMap<>(earlierMs);
     }
 
+    /// Hears from when an older job's changes have places, or 0 if they all have.
+    void onPlacedFrom(long timeMs) {
+        placedFromMs = timeMs;
+    }
+
     /// The place of a partition's next change, whose copy has the time `copyMs`.
     ChangePlace place(JobSpec spec, int partition, long offset, long copyMs) {
-        // A savepoint holds the changes that were dated ahead, but not the ferry's note of them.
-        long savedMs = spec.startMs() > 0 ? spec.startMs() + BridgeClock.MOST_AHEAD_MS : 0;
-        long earlierMs = Math.max(savedMs, latestMs.getOrDefault(partition, 0L));
+        // Changes from before a restore, or from an earlier release, may wait with no note of their times here. Each
+        // key outwaits them from its own change on, so that the keys' timers do not all fall due together.
+        long notedMs = Math.max(spec.startMs(), placedFromMs);
+        long unnotedMs = notedMs > 0 && copyMs <= notedMs + BridgeClock.MOST_AHEAD_MS
+                ? Math.max(notedMs, copyMs) + BridgeClock.MOST_AHEAD_MS
+                : 0;
+        long earlierMs = Math.max(unnotedMs, latestMs.getOrDefault(partition, 0L));
         latestMs.merge(partition, copyMs, Math::max);
         return new ChangePlace(partition, spec.restoredMs(), offset, earlierMs);
     }

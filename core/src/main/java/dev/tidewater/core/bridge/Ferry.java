@@ -169,6 +169,11 @@ public final class Ferry implements AutoCloseable {
         copiesEnvelopes = areRead;
     }
 
+    /// Hears when an older job's first version with the sixth rules begins, or 0.
+    public void onSixthRules(long fromMs) {
+        clock.changeOrder.onPlacedFrom(fromMs);
+    }
+
     /// Hears of the job's newest version.
     public void onVersion(Graph newest) {
         gaps.mindDeletions(readsDeletions(newest));

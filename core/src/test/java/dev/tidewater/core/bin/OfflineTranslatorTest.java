@@ -3,6 +3,7 @@ package dev.tidewater.core.bin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tidewater.api.Aggregate;
 import dev.tidewater.api.ByteWriter;
@@ -23,6 +24,7 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.savepoint.Item;
 import dev.tidewater.core.wire.Block;
 import dev.tidewater.core.wire.Total;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,6 +36,8 @@ import org.junit.jupiter.api.Test;
 class OfflineTranslatorTest {
     private static final long PRESENT_MS = 1_000;
     private static final LaneId LANE = new LaneId(0, 0);
+    private static final Windows<String> BY_OWN_TIME =
+            Windows.<String>tumbling(Duration.ofSeconds(100)).byOwnTime(_ -> 800_000, Duration.ofSeconds(10));
 
     private final ByteWriter page = new ByteWriter();
 
@@ -47,6 +51,36 @@ class OfflineTranslatorTest {
 
     @Test
     void soDoesATotal() throws IOException {
+        Layout layout = counting(Windows.tumbling(Duration.ofSeconds(100)));
+        addTotal(810_000, new Block(0, 0, 2), count(layout, 3)); // The next one includes these.
+        addTotal(810_000, new Block(0, 0, 4), count(layout, 5));
+        addTotal(820_000, new Block(0, 0, 2), count(layout, 10));
+
+        assertThat(windowsOf(layout, PRESENT_MS, PRESENT_MS)).containsExactly("800000 91000 15");
+    }
+
+    @Test
+    void aLateTotalThatWaitsForASlowSenderJoinsAWindowThatIsOpenAtItsTime() throws IOException {
+        Layout layout = counting(BY_OWN_TIME);
+        addTotal(950_000, new Block(0, 0, 2), count(layout, 3));
+        addTotal(959_999, new Block(0, 0, 2), count(layout, 10));
+
+        assertThat(windowsOf(layout, 940_000, 999_000)).containsExactly("800000 960000 13");
+    }
+
+    @Test
+    @KnownBug(id = "offline-1", failsWith = "the export of a window that opens twice")
+    void orOpensItAgain() {
+        Layout layout = counting(BY_OWN_TIME);
+        addTotal(950_000, new Block(0, 0, 2), count(layout, 3));
+        addTotal(970_000, new Block(0, 0, 2), count(layout, 10));
+
+        assertThatCode(() -> windowsOf(layout, 940_000, 999_000))
+                .as("the export of a window that opens twice")
+                .doesNotThrowAnyException();
+    }
+
+    private static Layout counting(Windows<String> windows) {
         Codec<String> text = Codecs.strings();
         Job job = new Job() {
             @Override
@@ -58,32 +92,36 @@ class OfflineTranslatorTest {
             public void define(Flow flow, Params params) {
                 flow.source("in", text, text)
                         .keyBy("all", _ -> "all", text, text)
-                        .window("count", Windows.tumbling(Duration.ofSeconds(100)), Aggregate.count())
+                        .window("count", windows, Aggregate.count())
                         .map(String::valueOf)
                         .sink("out", text);
             }
         };
-        Layout layout = new Layout(Flow.graphOf(job, Map.of()), new JobSpec(1, 4, 1, 1, "secret", Map.of()));
-        Codec<Object> counts = requireNonNull(
-                        Combination.at(layout.graph(), layout.stage(1).root()))
+        return new Layout(Flow.graphOf(job, Map.of()), new JobSpec(1, 4, 1, 1, "secret", Map.of()));
+    }
+
+    private static Codec<Object> countsOf(Layout layout) {
+        return requireNonNull(Combination.at(layout.graph(), layout.stage(1).root()))
                 .operator()
                 .totalCodec();
-        addTotal(810_000, new Block(0, 0, 2), Codecs.encode(counts, 3L)); // The next one includes these.
-        addTotal(810_000, new Block(0, 0, 4), Codecs.encode(counts, 5L));
-        addTotal(820_000, new Block(0, 0, 2), Codecs.encode(counts, 10L));
+    }
 
-        OfflineTranslator translator =
-                new OfflineTranslator(layout, new LaneId(1, 0), PRESENT_MS, PRESENT_MS, Map.of());
+    private static byte[] count(Layout layout, long count) {
+        return Codecs.encode(countsOf(layout), count);
+    }
+
+    /// The start, the closing time and the count of each.
+    private List<String> windowsOf(Layout layout, long laneMs, long presentMs) throws IOException {
+        OfflineTranslator translator = new OfflineTranslator(layout, new LaneId(1, 0), laneMs, presentMs, Map.of());
         List<String> windows = new ArrayList<>();
         Item.Sink sink = item -> {
             Item.Window open = (Item.Window) item;
             windows.add(open.startMs() + " " + open.closingMs() + " "
-                    + Codecs.decode(counts, open.total().toArray()));
+                    + Codecs.decode(countsOf(layout), open.total().toArray()));
         };
         translator.readCell(new Agenda.Page(0, Agenda.Page.UNKNOWN, 0).cell(), new Slice().set(page), sink);
         translator.endBin(0, sink);
-
-        assertThat(windows).containsExactly("800000 91000 15");
+        return windows;
     }
 
     private void addTotal(long timeMs, Block senders, byte[] count) {

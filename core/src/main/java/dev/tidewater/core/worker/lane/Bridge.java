@@ -4,6 +4,7 @@ import dev.tidewater.api.BridgeTime;
 import dev.tidewater.api.graph.Bridging;
 import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.api.graph.Graph;
+import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bridge.Ferry;
 import dev.tidewater.core.bridge.FerryFence;
 import dev.tidewater.core.bridge.Missed;
@@ -51,6 +52,7 @@ final class Bridge implements AutoCloseable {
     private final SizeLimit limit;
 
     private List<JobVersion> upgrades = List.of();
+    private long sixthRulesMs;
     private @Nullable Bridging lastDeclared;
     private @Nullable Ferry ferry;
     private @Nullable Saving saving;
@@ -152,11 +154,19 @@ final class Bridge implements AutoCloseable {
     /// Takes in the job's later versions, which may declare something else.
     void setUpgrades(List<JobVersion> all) {
         upgrades = all;
+        sixthRulesMs = context.layout().spec().format() >= Rules.SIXTH
+                ? 0
+                : all.stream()
+                        .filter(version -> version.rules() >= Rules.SIXTH)
+                        .mapToLong(JobVersion::fromMs)
+                        .findFirst()
+                        .orElse(0);
     }
 
     /// Tells the ferry whether any version from the lanes' time on keeps envelopes. Returns false while one that has
     /// begun by the clock is being loaded.
     private boolean settlesEnvelopes(Ferry running) {
+        running.onSixthRules(sixthRulesMs);
         boolean areKept = false;
         for (JobVersion version : upgrades.reversed()) {
             Graph found = context.versions().find(version);
