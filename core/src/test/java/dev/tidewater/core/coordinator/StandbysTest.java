@@ -121,6 +121,53 @@ class StandbysTest {
     }
 
     @Test
+    void aDrainedWorkerStandsByUntilItsLastHandoffAndOnlyThenIsAnythingCopied() {
+        Rig rig = underLoad();
+        int follows = rig.records(Follow.class).size();
+        rig.await(rig.leader().drain("w0"));
+
+        for (int turn = 0; turn < 100 && rig.worker("w0").bins() > 0; turn++) {
+            assertThat(rig.records(Unfollow.class)).isEmpty();
+            assertThat(rig.records(Follow.class)).hasSize(follows);
+            rig.run(100);
+        }
+        rig.run(10_000);
+
+        assertThat(rig.worker("w0").bins()).isZero();
+        assertThat(rig.worker("w0").followedBins()).isZero();
+        assertThat(uncovered(rig)).isZero();
+    }
+
+    @Test
+    void aDrainedWorkerThatLagsGivesUpItsStandbysAtOnce() {
+        Rig rig = underLoad();
+        rig.writer("w0").lagMs = 5_000;
+        rig.run(2_000);
+        rig.writer("w0").releases = false;
+        rig.await(rig.leader().drain("w0"));
+        rig.run(1_000);
+
+        assertThat(rig.worker("w0").bins()).isPositive();
+        assertThat(rig.worker("w0").followedBins()).isZero();
+    }
+
+    @Test
+    void binsKeepTheirStandbysInADrainAndItEndsAlthoughTheDrainedWorkerTakesSomeOver() {
+        Rig rig = underLoad();
+        rig.await(rig.leader().drain("w0"));
+        rig.run(1_500);
+        assertThat(rig.worker("w0").bins()).isPositive();
+        assertThat(uncovered(rig)).as("those that changed hands since the last heartbeat").isLessThan(BINS / 15);
+
+        rig.kill("w1");
+        rig.run(30_000);
+
+        assertThat(rig.worker("w0").bins()).isZero();
+        assertThat(rig.worker("w0").followedBins()).isZero();
+        assertThat(uncovered(rig)).isZero();
+    }
+
+    @Test
     void itKeepsToAFewBinsASecondWhileMoreWouldRaiseLatency() {
         Rig rig = underLoad();
         rig.run(5_000);

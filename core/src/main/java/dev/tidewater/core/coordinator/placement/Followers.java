@@ -38,6 +38,7 @@ public final class Followers {
 
     private final int standbys;
     private final Roster roster;
+    private final Loads loads;
     private final StoreHealth store;
     private final Clock clock;
     private final StandbyRoom room;
@@ -55,6 +56,7 @@ public final class Followers {
     public Followers(int standbys, Roster roster, Loads loads, MoveBudget budget, StoreHealth store, Clock clock) {
         this.standbys = standbys;
         this.roster = roster;
+        this.loads = loads;
         this.store = store;
         this.clock = clock;
         this.room = new StandbyRoom(roster, loads);
@@ -204,9 +206,17 @@ public final class Followers {
         return far;
     }
 
+    /// A drained writer does until it has handed over its last bin. Freeing its copies, and checkpointing and copying
+    /// the bins for their next standbys, would otherwise load every thread just while output waits for handoffs.
+    /// One that lags needs its whole thread for the bins that it still owns.
+    private boolean mayStandBy(Member member) {
+        return !roster.isEmptying(member)
+                || (!member.heartbeat().leaving() && !loads.isLagging(member) && member.count(LaneShare::tenured) > 0);
+    }
+
     /// Those of a follower's bins that it could go on standing by for.
     private BinSet affordable(Lane lane, Member follower, BinSet bins) {
-        if (standbys == 0 || roster.isEmptying(follower)) {
+        if (standbys == 0 || !mayStandBy(follower)) {
             return BinSet.EMPTY;
         }
         BinSet sound = bins.minus(stranded(lane, follower, bins)).minus(badlyPinned(lane, follower, bins));
@@ -258,7 +268,7 @@ public final class Followers {
     public BinSet covered(Lane lane) {
         BinSet covered = BinSet.EMPTY;
         for (Member holder : standbys == 0 ? List.<Member>of() : lane.holders()) {
-            if (roster.isResponsive(holder) && !roster.isEmptying(holder) && !roster.isDemoted(holder)) {
+            if (roster.isResponsive(holder) && mayStandBy(holder) && !roster.isDemoted(holder)) {
                 covered = covered.union(holder.holding(lane.id())
                         .followed()
                         .intersect(holder.followed(lane.id()).warm()));
