@@ -15,6 +15,7 @@ import jdk.jfr.consumer.RecordingFile;
 class Stalls {
     static final long GAP_US = 3_500;
     static final List<String> DRIVERS = List.of(
+            "start$0", "runCycle", "runRounds", "runRound", "runEach", "runSlice", "runNext",
             "doWork", "run", "runWriter", "drive", "advance", "read", "apply", "applyTo", "applyAt", "poll", "accept");
     static long fromUs;
 
