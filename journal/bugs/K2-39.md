@@ -5,9 +5,25 @@
 - **Found by** `bench P2` and `P2-timers`: see [K2-38](K2-38.md).
 - **How it shows.** In the simulator, one of four workers that are 60% busy is drained. Events' p99 rises from 135 to 699 ms beside crowds of timers, and that of windows from 267 to 858 ms (K1-33). At 10% both rise by a third.
   Of five starts a second apart, four broke the promise for events, and three for windows. It breaks without the crowds too.
-- **Cause.** Probably that the destinations replay the moving bins on threads which end up 80% busy, so events and closings queue.
-- **What was tried.** No fix for 0.4.0, apart from the pace of handoffs.
-- **Test.** Two in `LatencyInMovesTest` are expected to fail. Their job has far fewer and slower calls than the fleet's.
+- **Cause.** Events and closings queue on threads that are 80% busy, with or without a move. We had blamed the destinations' replay, but the control below shows that the move adds nothing.
+- **What was tried.** The pace of handoffs, in 0.4.0. Running without standbys lowers the waits, but not below twice the steady ones.
+- **Test.** Two in `LatencyInMovesTest` are expected to fail, and `suchADrainIsNoSlowerThanThreeWorkersAreWithNoMove` is their control. Their job has far fewer and slower calls than the fleet's.
+
+## The control
+
+These are the lowest and highest p99 of the 5 s windows in each span, in simulated ms. The first column is of events beside crowds of timers, and the second is of windows' outputs.
+
+| | Events | Windows |
+|---|--:|--:|
+| Four workers | 51 to 66 | 404 to 466 |
+| During the drain | 154 to 210 | 1,060 to 1,456 |
+| After it | 139 to 271 | 1,047 to 2,099 |
+| Three workers from the start, with no move | 180 to 280 | 1,147 to 2,194 |
+| Without standbys: four workers | 49 to 63 | 396 to 466 |
+| Without standbys: three from the start | 155 to 187 | 932 to 1,163 |
+
+A drain's last steps run on what is nearly the cluster of three. So no change to moves can keep the promise here, short of refusing the drain or making it so slow that its end drops out of the p99.
+Only a shorter queue on a nearly full thread would, which is work on the steady state.
 
 ## P2-timers with the pace
 

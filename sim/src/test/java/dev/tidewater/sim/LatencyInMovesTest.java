@@ -24,6 +24,8 @@ class LatencyInMovesTest {
     private static final int WORKERS = 4;
     private static final int PER_SECOND = 500;
 
+    private record P99s(long steadyMs, long moveMs) {}
+
     @ParameterizedTest
     @CsvSource({"TIMERS, answers", "WINDOWS, extras"})
     void thePromiseHoldsWhereThreadsHaveTimeToSpare(Extra extra, String sink) {
@@ -42,6 +44,23 @@ class LatencyInMovesTest {
         assertThatADrainKeepsThePromise(Extra.WINDOWS, 60, EXTRAS);
     }
 
+    /// The control of those two cases. What they show is the queueing on three threads, and no cost of the move.
+    @ParameterizedTest
+    @CsvSource({"TIMERS, answers", "WINDOWS, extras"})
+    void suchADrainIsNoSlowerThanThreeWorkersAreWithNoMove(Extra extra, String sink) {
+        Load load = load(extra, 60);
+        try (LoadedScene scene = new LoadedScene(Setup.standard(WORKERS - 1, 1), 4, 256, load)) {
+            scene.scheduler.runFor(5 * SECOND);
+            scene.feed(12);
+            long fromMs = scene.nowMs();
+            scene.feed(4 * CLOSING_SECONDS);
+            long toMs = scene.nowMs();
+            scene.finish();
+
+            assertThat(drain(load, sink).moveMs()).isLessThanOrEqualTo(scene.waitMs(sink, 0.99, fromMs, toMs) * 5 / 4);
+        }
+    }
+
     @Test
     void aColdCellHoldsUpNoOtherBin() {
         assertThat(answersToAColdKeyAndANewOne(false)).containsExactly("new 1", "cold 2");
@@ -55,12 +74,18 @@ class LatencyInMovesTest {
                 .containsExactly("new 1", "cold 2");
     }
 
-    /// The drain begins three seconds before a closing. Both spans are whole windows, so each has its share of them.
-    ///
-    /// @param busyPercent of each thread's time that its own events take before the drain
     private static void assertThatADrainKeepsThePromise(Extra extra, int busyPercent, String sink) {
-        long eventNs = SECOND * busyPercent / 100 * WORKERS / PER_SECOND;
-        Load load = new Load(extra, 1_000, PER_SECOND, eventNs, 600 * US);
+        P99s p99s = drain(load(extra, busyPercent), sink);
+        assertThat(p99s.moveMs()).as("p99 of %s in the move", sink).isLessThanOrEqualTo(2 * p99s.steadyMs());
+    }
+
+    /// @param busyPercent of each thread's time that its own events take before the drain
+    private static Load load(Extra extra, int busyPercent) {
+        return new Load(extra, 1_000, PER_SECOND, SECOND * busyPercent / 100 * WORKERS / PER_SECOND, 600 * US);
+    }
+
+    /// The drain begins three seconds before a closing. Both spans are whole windows, so each has its share of them.
+    private static P99s drain(Load load, String sink) {
         try (LoadedScene scene = new LoadedScene(Setup.standard(WORKERS, 1), 4, 256, load)) {
             scene.scheduler.runFor(5 * SECOND);
             scene.feed(12);
@@ -76,9 +101,8 @@ class LatencyInMovesTest {
             scene.finish();
 
             assertThat(scene.leader().status().workers().getFirst().bins()).isZero();
-            long steadyMs = scene.waitMs(sink, 0.99, steadyFromMs, moveFromMs);
-            long moveMs = scene.waitMs(sink, 0.99, moveFromMs, moveToMs);
-            assertThat(moveMs).as("p99 of %s in the move", sink).isLessThanOrEqualTo(2 * steadyMs);
+            return new P99s(
+                    scene.waitMs(sink, 0.99, steadyFromMs, moveFromMs), scene.waitMs(sink, 0.99, moveFromMs, moveToMs));
         }
     }
 

@@ -3,6 +3,7 @@ package dev.tidewater.core.coordinator.moves;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.testing.KnownBug;
 import dev.tidewater.core.coordinator.Rig;
 import dev.tidewater.core.coordinator.StubWriter;
 import dev.tidewater.core.coordinator.planning.Start;
@@ -94,6 +95,23 @@ class ReliefTest {
         rig.run(30_000);
         assertThat(rig.worker("w0").bins()).isZero();
         assertThat(rig.leader().status().problems()).isEmpty();
+    }
+
+    /// That is how a slow broker shows. The destination's followers are as far as the owner, so no key would lose.
+    @Test
+    @KnownBug(id = "J-22", failsWith = "bins that are left on the drained worker")
+    void aDrainEndsWhileAllWorkersAreEquallyFarBehind() {
+        rig.writers.values().forEach(writer -> {
+            writer.lagMs = 5_000;
+            writer.behindMs = 5_000L;
+        });
+        rig.run(4_000);
+        rig.await(rig.leader().drain("w0"));
+        rig.run(120_000);
+
+        assertThat(rig.worker("w0").bins())
+                .as("bins that are left on the drained worker")
+                .isZero();
     }
 
     @Test
