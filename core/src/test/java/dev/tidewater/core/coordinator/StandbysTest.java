@@ -157,7 +157,9 @@ class StandbysTest {
         rig.await(rig.leader().drain("w0"));
         rig.run(1_500);
         assertThat(rig.worker("w0").bins()).isPositive();
-        assertThat(uncovered(rig)).as("those that changed hands since the last heartbeat").isLessThan(BINS / 15);
+        assertThat(uncovered(rig))
+                .as("those that changed hands since the last heartbeat")
+                .isLessThan(BINS / 15);
 
         rig.kill("w1");
         rig.run(30_000);

@@ -3,7 +3,6 @@ package dev.tidewater.core.coordinator.moves;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.testing.KnownBug;
 import dev.tidewater.core.coordinator.Rig;
 import dev.tidewater.core.coordinator.StubWriter;
 import dev.tidewater.core.coordinator.planning.Start;
@@ -13,6 +12,7 @@ import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.plan.PaceLimits;
 import dev.tidewater.core.plan.Step;
+import dev.tidewater.testing.KnownBug;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
