@@ -8,8 +8,8 @@ import dev.tidewater.api.graph.GraphChange;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.message.CoordinatorMessage.Directions;
-import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.savepoint.Allowances;
 import dev.tidewater.sim.cluster.Node;
@@ -27,6 +27,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /// Upgrades that add sinks, stages and sources, together with losses in Kafka.
 class ReshapingTest {
@@ -159,8 +161,10 @@ class ReshapingTest {
         }
     }
 
-    @Test
-    void earlyRecordsKeepTheirHeadersInAJobOfAnEarlierRelease() throws IOException {
+    /// The record lies in the first lane, and its key belongs in the given one.
+    @ParameterizedTest
+    @CsvSource({"5, 0", "3, 1"})
+    void earlyRecordsKeepTheirHeadersInAJobOfAnEarlierRelease(int format, int lane) throws IOException {
         Graph first = Shop.graphOf(flow -> flow.source("in", Shop.TEXT, Shop.TEXT));
         Graph next = Shop.graphOf(flow -> {
             var in = flow.source("in", Shop.TEXT, Shop.TEXT);
@@ -170,9 +174,9 @@ class ReshapingTest {
                     .sink("added", Shop.TEXT);
             return in;
         });
-        var early = new Stored.Payload(new byte[] {'k'}, new byte[] {'a'}, Map.of("from", new byte[] {'b'}));
+        var early = new Stored.Payload(keyIn(lane), new byte[] {'a'}, Map.of("from", new byte[] {'b'}));
         Graph wired = first.within(first.wiring().extendedBy(next));
-        try (Shop shop = new Shop(2, wired, Formats.FIFTH, Map.of("new", early))) {
+        try (Shop shop = new Shop(2, wired, format, Map.of("new", early))) {
             shop.restore(shop.stop(), shop.kafka(), Allowances.NONE, next, 2);
 
             assertThat(Shop.read(shop.kafka(), "added")).containsExactly("a b");
@@ -217,6 +221,14 @@ class ReshapingTest {
                     .allSatisfy(
                             each -> assertThat(((Directions) each).upgrades()).hasSize(1));
         }
+    }
+
+    private static byte[] keyIn(int lane) {
+        return IntStream.range(0, 100)
+                .mapToObj(number -> ("key" + number).getBytes(UTF_8))
+                .filter(key -> (KeyHash.of(key, 0, key.length) & Integer.MAX_VALUE) % 2 == lane)
+                .findFirst()
+                .orElseThrow();
     }
 
     private SimPartition partitionOf(String topic) {

@@ -150,17 +150,14 @@ public final class SourceLane {
         if (signal instanceof Signal.Dated(long datedMs)) {
             ownMs = datedMs;
         }
+        Input.Origin place = requireNonNullElse(input.origin(), new Input.Origin(read, input.offset()));
         if (key != null && isKeyed && clock.waits() && ownMs > timeMs && !StageRun.isTooLarge(key, input.value())) {
-            Input.Origin place = requireNonNullElse(input.origin(), new Input.Origin(read, input.offset()));
             waiting.add(new Waiting(ownMs, Causes.ofEvent(place.lane(), place.offset()), input));
         } else if (signal instanceof Signal.Dated && isUnawaited(input, ownMs)) {
             run.reject(timeMs, key, input.value(), MISPLACED);
-        } else if (key != null
-                && isKeyed
-                && input.origin() == null
-                && awaitsSource(timeMs)
-                && !StageRun.isTooLarge(key, input.value())) {
-            waiting.add(new Waiting(Graph.endOfWaitMs(timeMs + 1), Causes.ofEvent(read, input.offset()), input));
+        } else if (key != null && isKeyed && awaitsSource(timeMs) && !StageRun.isTooLarge(key, input.value())) {
+            waiting.add(
+                    new Waiting(Graph.endOfWaitMs(timeMs + 1), Causes.ofEvent(place.lane(), place.offset()), input));
         } else {
             lateMs = signal instanceof Signal.Dated ? Math.max(0, timeMs - ownMs) : 0;
             run.apply(timeMs, Causes.ofEvent(read, input.offset()), key, input.value(), input.envelope());

@@ -464,17 +464,22 @@ public final class BinRunner {
         step.cause = causeOf(origin);
         step.beginHabit(stage.index());
         String refusal = refusalOf(record, origin, timeMs);
-        if (refusal == null && origin == null && awaitsSourceAt(timeMs)) {
+        if (refusal == null && awaitsSourceAt(timeMs)) {
             step.prefetcher.endKey();
             keptCause.truncate(0);
-            eventCause.accept(keptCause);
+            if (origin == null) {
+                eventCause.accept(keptCause);
+            } else {
+                Entries.writeEventCause(keptCause, origin.lane(), origin.offset());
+                bin.noteCopy(origin);
+            }
             keep(
                     bin,
                     Graph.endOfWaitMs(timeMs + 1),
                     entry.set(keptCause),
                     record.key(),
                     record.value(),
-                    record.envelope());
+                    envelopeOf(record, origin));
             return true;
         }
         String rejection = refusal != null ? refusal : run(record, origin, timeMs);
