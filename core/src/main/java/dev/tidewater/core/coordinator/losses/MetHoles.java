@@ -1,5 +1,7 @@
 package dev.tidewater.core.coordinator.losses;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.tidewater.core.log.Hole;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.Offsets;
@@ -28,6 +30,7 @@ final class MetHoles {
     private final Logbook logbook;
     private final Consumer<Sighting> onLoss;
     private final Map<Partition, Tally> tallies = new LinkedHashMap<>();
+    private final Set<Hole> proven = new HashSet<>();
     private int judged;
 
     MetHoles(Log log, Logbook logbook, Consumer<Sighting> onLoss) {
@@ -43,6 +46,13 @@ final class MetHoles {
             List<Hole> fresh = List.copyOf(holes.subList(judged, holes.size()));
             judged = holes.size();
             judge(fresh);
+        }
+    }
+
+    /// Likewise for one that the log cannot tell from compaction.
+    void onProven(Hole hole) {
+        if (proven.add(hole)) {
+            judge(List.of(hole));
         }
     }
 
