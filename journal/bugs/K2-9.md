@@ -29,4 +29,6 @@
 | Count the offsets since the mark, or ask the broker for the writer's last sequence number | Both give a number of records, and not their bins. Which bin goes first depends on cold cells and on timing, so no replay can tell. A wrong guess turns a repeat into a loss. |
 | Record each batch's bins first, and let that sequence number say whether it landed | All output would wait for the ledger. Kafka also forgets a producer after a day by default, which is sooner than it drops a tombstone. |
 
+The argument assumes only that an output is visible once it is appended. So it covers every program that does not hold all output back for a transaction.
+
 `SinkLossTest.aKilledJobRepeatsNothingThoughItsLastOutputWasDeleted` is expected to fail.

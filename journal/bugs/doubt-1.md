@@ -12,4 +12,14 @@ It takes two losses. State stays right, and so does a consumer that follows the 
 - **Always listed now.** An acceptance lists the doubted offsets of a sink that has gone back, if the replay is compared with offsets that an earlier acceptance listed.
 - **A replacement that was lost for good** let the abandoned record stand again. The leader now [stores the abandoned ordinals](../order-of-repeats.md#replacements-that-are-lost) after each replay, and the counts name them once the sink has a gap.
 That costs one reading of the listed output, and one more step in the consumers' rule. `SinkLossTest.anAbandonedAnswerNeverStandsAgain` and `LostReplacementTest` show it.
-A replacement that is lost for good before the leader has read it leaves no trace. That needs a second loss before the replay has ended, and `accept-loss` still lists the offsets.
+
+**Still open:** a replacement that is lost for good before the leader has read it. That needs a second loss before the audit has ended, and a second acceptance that keeps the state or finds no restore point from before the replacement. `accept-loss` then lists the offsets to distrust.
+
+| Way | Outcome |
+|---|---|
+| If the sink has a gap and no audit is stored, the counts name all listed records as abandoned. | Built and dropped. The abandoned answer no longer stood, but neither did the right one before it, which nothing sends again. |
+| Find the abandoned records by the digests. | It cannot work. A digest shows that some earlier output differed, and not which. |
+| Keep the state only as of the first acceptance until its audit is stored. | Not built. An audit can wait for a parked bin, and `--keep-state` would then drop hours of state. |
+| Owners store each replaced ordinal before any checkpoint covers it. | Not built. It would be exact, but the list has no bound, and handoffs and takeovers would have to carry it. |
+
+`SinkLossTest.norDoesItIfTheLeaderHadNotReadItsReplacement` is expected to fail.

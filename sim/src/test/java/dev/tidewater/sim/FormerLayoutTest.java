@@ -1,6 +1,5 @@
 package dev.tidewater.sim;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -102,7 +101,7 @@ class FormerLayoutTest {
         assertThat(answer.exceptionNow()).hasMessageContaining("going back to its layout");
         scene.pass(12);
         scene.acceptLosses();
-        assertThat(standing()).endsWith("b 02", "c 03").hasSize(3);
+        assertThat(scene.standing()).endsWith("b 02", "c 03").hasSize(3);
     }
 
     @Test
@@ -126,7 +125,7 @@ class FormerLayoutTest {
         scene.pass(12);
         scene.acceptLosses();
 
-        assertThat(standing()).containsExactly("a 1", "b 2", "c 3", "d 4");
+        assertThat(scene.standing()).containsExactly("a 1", "b 2", "c 3", "d 4");
         assertThat(scene.problems()).noneMatch(problem -> problem.contains("set-time-back"));
     }
 
@@ -143,7 +142,7 @@ class FormerLayoutTest {
         scene.pass(12);
         scene.acceptLosses();
 
-        assertThat(standing()).containsExactly("a 1", "b 2");
+        assertThat(scene.standing()).containsExactly("a 1", "b 2");
         assertThat(scene.leader().status().rejected().total())
                 .as("both later events meet the state that breaks the job")
                 .isEqualTo(2);
@@ -160,14 +159,6 @@ class FormerLayoutTest {
         assertThat(requireNonNull(successor.leader()).needs().keepsLayout(1)).isFalse();
         assertThat(scene.world.logbook().entries()).noneMatch(RestorePoint.class::isInstance);
         assertThat(scene.source.start()).isGreaterThan(sourceEnd);
-    }
-
-    private List<String> standing() {
-        Standing standing = new Standing(scene.leader().outputCounts(), scene.world.brokers());
-        return scene.sink.records().stream()
-                .filter(record -> standing.of(scene.sink.name(), record.offset()) == Standing.Verdict.STANDS)
-                .map(record -> new String(requireNonNull(record.payload().value()), UTF_8))
-                .toList();
     }
 
     private String count(String before) {

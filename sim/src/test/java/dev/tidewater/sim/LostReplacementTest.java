@@ -1,6 +1,5 @@
 package dev.tidewater.sim;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,7 +9,6 @@ import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.sim.cluster.Janitor;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
-import dev.tidewater.sim.invariant.Standing;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -136,10 +134,7 @@ class LostReplacementTest {
 
     /// The first key's answers that stand by the manual's rule.
     private List<String> standing() {
-        Standing standing = new Standing(scene.leader().outputCounts(), scene.world.brokers());
-        return scene.sink.records().stream()
-                .filter(record -> standing.of(scene.sink.name(), record.offset()) == Standing.Verdict.STANDS)
-                .map(record -> new String(requireNonNull(record.payload().value()), UTF_8))
+        return scene.standing().stream()
                 .filter(answer -> !answer.startsWith("more"))
                 .toList();
     }

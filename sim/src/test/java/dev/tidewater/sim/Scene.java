@@ -27,6 +27,7 @@ import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.cluster.World;
 import dev.tidewater.sim.invariant.Ledgers;
+import dev.tidewater.sim.invariant.Standing;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.workload.Shapes;
@@ -209,6 +210,15 @@ final class Scene implements AutoCloseable {
     /// What a consumer has received that read all the time, before anything expired.
     List<String> output() {
         return sink.records().stream()
+                .map(record -> new String(requireNonNull(record.payload().value()), UTF_8))
+                .toList();
+    }
+
+    /// The answers that stand by the manual's rule, after an acceptance.
+    List<String> standing() {
+        Standing standing = new Standing(leader().outputCounts(), world.brokers());
+        return sink.records().stream()
+                .filter(record -> standing.of(sink.name(), record.offset()) == Standing.Verdict.STANDS)
                 .map(record -> new String(requireNonNull(record.payload().value()), UTF_8))
                 .toList();
     }

@@ -1,7 +1,5 @@
 package dev.tidewater.sim;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.coordinator.losses.Recovery;
@@ -11,7 +9,6 @@ import dev.tidewater.core.model.Formats;
 import dev.tidewater.sim.cluster.Janitor;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
-import dev.tidewater.sim.invariant.Standing;
 import dev.tidewater.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,7 +44,7 @@ class SinkLossTest {
         send("b");
         AcceptedLossTest.loseJustBefore(scene, scene.sink, from, "c");
         scene.acceptLosses();
-        assertThat(standing()).containsExactly("a 1", "b 2", "c 3");
+        assertThat(scene.standing()).containsExactly("a 1", "b 2", "c 3");
     }
 
     @Test
@@ -63,11 +60,11 @@ class SinkLossTest {
         scene.world.brokers().goBack(scene.sink, replacement);
         scene.pass(10);
         scene.acceptLosses();
-        assertThat(standing()).containsExactly("a 1");
+        assertThat(scene.standing()).containsExactly("a 1");
     }
 
     @Test
-    @KnownBug(id = "doubt-1", failsWith = "the answers that stand")
+    @KnownBug(id = "doubt-1", failsWith = "lost 3")
     void norDoesItIfTheLeaderHadNotReadItsReplacement() {
         long end = scene.source.end();
         scene.send("key", "right");
@@ -87,7 +84,7 @@ class SinkLossTest {
             scene.world.brokers().goBack(scene.sink, replacement);
         });
         scene.acceptLosses(new Recovery.KeepState(Map.of()));
-        assertThat(standing()).as("the answers that stand").containsExactly("a 1", "right 2");
+        assertThat(scene.standing()).containsExactly("a 1", "right 2");
     }
 
     @Test
@@ -103,7 +100,7 @@ class SinkLossTest {
         scene.acceptLosses();
         restart(() -> {});
         assertThat(scene.problems()).isEmpty();
-        assertThat(standing()).containsExactly("a 1", "b 2", "c 3");
+        assertThat(scene.standing()).containsExactly("a 1", "b 2", "c 3");
     }
 
     @Test
@@ -132,7 +129,7 @@ class SinkLossTest {
         assertThat(scene.problems()).isEmpty();
         restart(() -> {});
         assertThat(scene.problems()).isEmpty();
-        assertThat(standing()).containsExactlyInAnyOrderElementsOf(sent);
+        assertThat(scene.standing()).containsExactlyInAnyOrderElementsOf(sent);
     }
 
     @Test
@@ -147,7 +144,7 @@ class SinkLossTest {
         restart(() -> scene.sink.loseBetween(from, to));
         assertThat(scene.problems()).anyMatch(each -> each.startsWith("out-0 has lost records"));
         scene.acceptLosses();
-        assertThat(standing()).containsExactly("a 1", "b 2", "c 3");
+        assertThat(scene.standing()).containsExactly("a 1", "b 2", "c 3");
     }
 
     @Test
@@ -197,13 +194,5 @@ class SinkLossTest {
         meanwhile.run();
         scene.cluster.nodes().forEach(Node::start);
         scene.pass(30);
-    }
-
-    private List<String> standing() {
-        Standing standing = new Standing(scene.leader().outputCounts(), scene.world.brokers());
-        return scene.sink.records().stream()
-                .filter(record -> standing.of(scene.sink.name(), record.offset()) == Standing.Verdict.STANDS)
-                .map(record -> new String(requireNonNull(record.payload().value()), UTF_8))
-                .toList();
     }
 }

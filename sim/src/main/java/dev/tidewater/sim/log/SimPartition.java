@@ -91,7 +91,10 @@ public final class SimPartition {
         long to = aborted.isEmpty() ? 0 : aborted.previousSetBit(Math.toIntExact(offset) - 1) + 1L;
         return !isCompactable
                 ? to
-                : holes.stream().filter(hole -> hole.from() < offset).mapToLong(Hole::to).reduce(to, Math::max);
+                : holes.stream()
+                        .filter(hole -> hole.from() < offset)
+                        .mapToLong(Hole::to)
+                        .reduce(to, Math::max);
     }
 
     /// Has readers take its holes for compaction.

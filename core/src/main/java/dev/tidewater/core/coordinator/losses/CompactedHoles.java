@@ -55,7 +55,8 @@ final class CompactedHoles {
     void note(LogRecord record) {
         passTo(record.offset());
         next = record.offset() + 1;
-        if ((witness == null || record.offset() < witness.second()) && !record.key().isNull()) {
+        if ((witness == null || record.offset() < witness.second())
+                && !record.key().isNull()) {
             Long first = offsetsByKey.put(ByteBuffer.wrap(record.key().toArray()), record.offset());
             witness = first == null ? witness : new Witness(first, record.offset());
         }

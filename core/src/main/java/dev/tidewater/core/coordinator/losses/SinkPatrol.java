@@ -1,12 +1,12 @@
 package dev.tidewater.core.coordinator.losses;
 
-import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.coordinator.runtime.Every;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
@@ -62,8 +62,7 @@ final class SinkPatrol {
         if (turns.isDue(nowMs)) {
             if (passes.isDue(nowMs)) {
                 Set<Partition> busy = walks.stream().map(walk -> walk.sink).collect(Collectors.toSet());
-                sinks().filter(sink -> !busy.contains(sink))
-                        .forEach(sink -> walks.add(walk(sink)));
+                sinks().filter(sink -> !busy.contains(sink)).forEach(sink -> walks.add(walk(sink)));
             }
             walks.forEach(this::excuseInherited);
             walks.stream().filter(SinkWalk::isComplete).forEach(walk -> narrow(walk.sink));

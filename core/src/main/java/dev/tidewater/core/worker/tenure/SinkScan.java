@@ -332,8 +332,8 @@ final class SinkScan implements AutoCloseable {
         // A bin's last record may have been a tombstone, so what compaction has left cannot be counted.
         long compactedTo = Math.min(reader.compactedTo(), fences.get(sink));
         if (compactedTo > reader.position()
- && !ledger.mayHaveExpired(sink, compactedTo - 1)
- && !ledger.rewinds().doubts(sink, compactedTo - 1)) {
+                && !ledger.mayHaveExpired(sink, compactedTo - 1)
+                && !ledger.rewinds().doubts(sink, compactedTo - 1)) {
             expired.put(sinks.get(sink), Sighting.expiredBefore(sinks.get(sink), compactedTo));
             return false;
         }
