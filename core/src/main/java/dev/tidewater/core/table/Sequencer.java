@@ -1,8 +1,8 @@
 package dev.tidewater.core.table;
 
+import dev.tidewater.api.table.DeclaredTable;
 import dev.tidewater.api.table.Row;
 import dev.tidewater.api.table.Rows;
-import dev.tidewater.api.table.TableDraft;
 import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Log;
@@ -34,7 +34,8 @@ public final class Sequencer {
     private final Log log;
     private final Clock clock;
     private final long leastCostBetweenWholes;
-    private final List<TableFeed> feeds = new ArrayList<>();
+    private final List<Outlook> outlooks = new ArrayList<>();
+    private Prospects prospects = new Prospects(0);
     private @Nullable TableLogReader reader;
     private List<SetBack> setBacks = List.of();
 
@@ -72,6 +73,7 @@ public final class Sequencer {
         if (reader == null) {
             setBacks = mandate.setBacks();
             reader = new TableLogReader(log, layout.tableLog(), setBacks, Long.MAX_VALUE);
+            prospects = new Prospects(setBacks.size());
             expectedEnd = 0;
         }
         try {
@@ -84,14 +86,17 @@ public final class Sequencer {
     }
 
     private boolean advance(TableLogReader tableLog, long presentMs, long spreadMs) {
-        boolean worked = tableLog.advance(_ -> true);
+        boolean worked = tableLog.advance((_, update) -> {
+            prospects.onUpdate(update);
+            return true;
+        });
         Appender appender = log.appender(layout.tableLog());
         if (tableLog.atEnd() && tableLog.position() >= expectedEnd && appender.acknowledged() == appender.appended()) {
             worked |= extend(tableLog, presentMs, spreadMs);
         }
         if (clock.nowMs() >= nextProbeMs) {
             nextProbeMs = clock.nowMs() + PROBE_MS;
-            feeds.forEach(feed -> feed.probe(presentMs));
+            feeds().forEach(feed -> feed.probe(presentMs));
             exchangeWithOperator();
             board.sequencersProblems = problems(tableLog.fold().state(), presentMs);
         }
@@ -101,7 +106,7 @@ public final class Sequencer {
     /// A consent counts only for the very lack that it names.
     private void exchangeWithOperator() {
         Map<String, String> lacks = new TreeMap<>();
-        for (TableFeed feed : feeds) {
+        for (TableFeed feed : feeds()) {
             String accepted = board.consents.remove(feed.topic());
             if (accepted != null && feed.lack().equals(Optional.of(accepted))) {
                 feed.onConsent();
@@ -113,29 +118,24 @@ public final class Sequencer {
 
     private boolean extend(TableLogReader tableLog, long presentMs, long spreadMs) {
         TableState state = tableLog.fold().state();
-        if (feeds.isEmpty() || !state.equals(basis)) {
+        if (outlooks.isEmpty() || !state.equals(basis)) {
             closeFeeds();
             basis = state;
-            layout.graph()
-                    .tables()
-                    .forEach(table -> feeds.add(new TableFeed(
-                            log,
-                            table,
-                            state,
-                            !layout.spec().beginning().movedTables().contains(table.topic()))));
+            layout.graph().tables().forEach(table -> outlooks.add(outlookOf(table)));
         }
         boolean worked = false;
-        for (TableFeed feed : feeds) {
-            feed.onSetBack(setBacks.isEmpty() ? 0 : setBacks.getLast().presentMs());
-            worked |= feed.advance(state.untilMs(), presentMs, spreadMs);
+        for (Outlook outlook : outlooks) {
+            outlook.feed.onSetBack(setBacks.isEmpty() ? 0 : setBacks.getLast().presentMs());
+            worked |= outlook.advance(state.untilMs(), presentMs, spreadMs);
         }
-        long untilMs =
-                feeds.stream().mapToLong(TableFeed::completeBeforeMs).min().orElseThrow();
+        long untilMs = outlooks.stream().mapToLong(Outlook::versionEndsMs).min().orElseThrow();
         if (untilMs <= state.untilMs()) {
             return worked;
         }
         TableUpdate.Made made = new TableUpdate.Made(presentMs, setBacks.size());
-        boolean isSummaryDue = tableLog.fold().costSinceWhole() > Math.max(state.bytes(), leastCostBetweenWholes);
+        long wholeBytes =
+                state.bytes() + outlooks.stream().mapToLong(Outlook::bytes).sum();
+        boolean isSummaryDue = tableLog.fold().costSinceWhole() > Math.max(wholeBytes, leastCostBetweenWholes);
         expectedEnd = tableLog.position();
         append(settle(made, untilMs));
         if (isSummaryDue) {
@@ -144,19 +144,31 @@ public final class Sequencer {
         return true;
     }
 
-    /// Makes the feeds' drafts the basis.
+    private Outlook outlookOf(DeclaredTable<?, ?> table) {
+        return new Outlook(
+                log,
+                table,
+                basis,
+                prospects.from(table.topic(), basis.untilMs()),
+                layout.graph().tables().stream().anyMatch(other -> other.effectiveMs(0) < table.effectiveMs(0)),
+                !layout.spec().beginning().movedTables().contains(table.topic()));
+    }
+
+    /// Makes the tables' next versions the basis.
     private TableUpdate settle(TableUpdate.Made made, long untilMs) {
         TableState before = basis;
-        boolean isWhole = feeds.stream().anyMatch(TableFeed::isAnew);
+        boolean isWhole = false;
         Map<String, Rows> rows = new TreeMap<>();
         Map<String, TableProgress> progress = new TreeMap<>();
         Map<String, List<Row>> changes = new TreeMap<>();
-        for (TableFeed feed : feeds) {
-            TableDraft draft = feed.takeDraft();
-            rows.put(feed.topic(), draft.rows());
-            progress.put(feed.topic(), feed.progress());
-            if (!feed.progress().equals(before.progress().get(feed.topic()))) {
-                changes.put(feed.topic(), draft.changes());
+        for (Outlook outlook : outlooks) {
+            String topic = outlook.feed.topic();
+            Outlook.Version next = outlook.takeVersion(before);
+            isWhole |= next.isAnew();
+            rows.put(topic, next.rows());
+            progress.put(topic, next.progress());
+            if (!next.progress().equals(before.progress().get(topic))) {
+                changes.put(topic, next.changes());
             }
         }
         basis = new TableState(untilMs, rows, progress);
@@ -166,15 +178,22 @@ public final class Sequencer {
     }
 
     private void append(TableUpdate update) {
-        for (byte[] record : update.recordsAt(expectedEnd)) {
+        List<Prospect> ahead = outlooks.stream()
+                .flatMap(outlook -> outlook.takeProspects(update.head.whole()))
+                .toList();
+        for (byte[] record : update.with(ahead).recordsAt(expectedEnd)) {
             log.appender(layout.tableLog()).append(new Slice(), Slice.of(record));
             expectedEnd++;
         }
     }
 
     private void closeFeeds() {
-        feeds.forEach(TableFeed::close);
-        feeds.clear();
+        outlooks.forEach(Outlook::close);
+        outlooks.clear();
+    }
+
+    private List<TableFeed> feeds() {
+        return outlooks.stream().map(outlook -> outlook.feed).toList();
     }
 
     private List<String> problems(TableState state, long presentMs) {
@@ -182,7 +201,7 @@ public final class Sequencer {
         board.lacks.forEach((topic, lack) -> problems.add(
                 "inputs that read a shared table wait for '%s': %s. See that the topic holds every row, and then give `tidewater accept-gap %s`, which loads the table anew"
                         .formatted(topic, lack, topic)));
-        feeds.stream()
+        feeds().stream()
                 .filter(feed -> feed.lack().isEmpty())
                 .filter(feed -> Math.max(state.untilMs(), feed.completeBeforeMs()) < presentMs)
                 .forEach(feed -> problems.add(

@@ -10,7 +10,7 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.TrimmedException;
 import dev.tidewater.core.model.SetBack;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /// Reads the table log from a whole update that is no later than some time, or else from the oldest one that is left.
@@ -46,7 +46,7 @@ final class TableLogReader implements AutoCloseable {
     ///
     /// @param listener hears of each update, and says whether to go on
     /// @throws dev.tidewater.core.log.LogGapException if the log no longer holds what comes next
-    boolean advance(Predicate<TableFold> listener) {
+    boolean advance(BiPredicate<TableFold, TableUpdate> listener) {
         if (reader == null) {
             if (!end.isAnswered()) {
                 return false;
@@ -66,14 +66,14 @@ final class TableLogReader implements AutoCloseable {
         }
     }
 
-    private boolean read(LogReader records, Predicate<TableFold> listener) {
+    private boolean read(LogReader records, BiPredicate<TableFold, TableUpdate> listener) {
         int cost = 0;
         for (LogRecord record; cost < SLICE_COST && (record = records.peek()) != null; ) {
             cost += TableFold.RECORD_COST + record.value().length();
-            boolean isUpdated = fold.accept(record.offset(), record.value());
+            TableUpdate update = fold.take(record.offset(), record.value());
             records.advance();
-            hasFound |= isUpdated && (fold.fromMs() <= wantedMs || from == lowest);
-            if (isUpdated && !(hasFound && listener.test(fold))) {
+            hasFound |= update != null && (fold.fromMs() <= wantedMs || from == lowest);
+            if (update != null && !(hasFound && listener.test(fold, update))) {
                 break;
             }
         }

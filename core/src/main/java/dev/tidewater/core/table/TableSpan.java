@@ -79,7 +79,7 @@ final class TableSpan implements AutoCloseable {
 
     /// Returns whether it got anywhere.
     boolean advance() {
-        return !isFull() && reader.advance(this::take);
+        return !isFull() && reader.advance((fold, _) -> take(fold));
     }
 
     private boolean take(TableFold fold) {

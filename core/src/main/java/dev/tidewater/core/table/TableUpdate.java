@@ -2,6 +2,9 @@ package dev.tidewater.core.table;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.table.Row;
 import dev.tidewater.api.table.Rows;
@@ -36,7 +39,26 @@ public final class TableUpdate {
     /// All but the rows.
     ///
     /// @param whole whether it has all rows of all tables, and not just changes
-    record Head(Made made, long fromMs, long untilMs, boolean whole, List<Section> tables) {}
+    /// @param ahead the [Prospect]s, whose rows follow those of the tables
+    record Head(
+            Made made,
+            long fromMs,
+            long untilMs,
+            boolean whole,
+            List<Section> tables,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            List<Ahead> ahead) {
+        Head(Made made, long fromMs, long untilMs, boolean whole, List<Section> tables) {
+            this(made, fromMs, untilMs, whole, tables, List.of());
+        }
+
+        int tablesBytes() {
+            return tables.stream().mapToInt(Section::bytes).sum();
+        }
+    }
+
+    record Ahead(String topic, long atMs, int bytes, TableProgress progress) {}
 
     /// One table's part.
     ///
@@ -64,19 +86,49 @@ public final class TableUpdate {
         ByteWriter body = new ByteWriter();
         List<Section> sections = new ArrayList<>();
         new TreeMap<>(rows).forEach((topic, ofTable) -> {
-            int at = body.length();
-            for (Row row : ofTable) {
-                ByteReader.putSized(body, Slice.of(row.key()));
-                ByteReader.putSized(body, Slice.of(row.value()));
-            }
+            int bytes = write(ofTable, body);
             String id = requireNonNull(after.rows().get(topic)).id();
             sections.add(new Section(
-                    topic,
-                    id,
-                    body.length() - at,
-                    requireNonNull(after.progress().get(topic))));
+                    topic, id, bytes, requireNonNull(after.progress().get(topic))));
         });
         return new TableUpdate(new Head(made, fromMs, after.untilMs(), isWhole, sections), new Slice().set(body));
+    }
+
+    /// Returns how many bytes that took.
+    private static int write(List<Row> rows, ByteWriter body) {
+        int at = body.length();
+        for (Row row : rows) {
+            ByteReader.putSized(body, Slice.of(row.key()));
+            ByteReader.putSized(body, Slice.of(row.value()));
+        }
+        return body.length() - at;
+    }
+
+    /// The same with prospects, for one that has none.
+    TableUpdate with(List<Prospect> prospects) {
+        if (prospects.isEmpty()) {
+            return this;
+        }
+        ByteWriter longer = new ByteWriter();
+        body.copyTo(longer);
+        List<Ahead> ahead = new ArrayList<>();
+        for (Prospect each : prospects) {
+            ahead.add(new Ahead(each.topic(), each.atMs(), write(each.changes(), longer), each.progress()));
+        }
+        return new TableUpdate(
+                new Head(head.made, head.fromMs, head.untilMs, head.whole, head.tables, ahead),
+                new Slice().set(longer));
+    }
+
+    List<Prospect> prospects() {
+        ByteReader in = new ByteReader().reset(body);
+        in.getBytes(head.tablesBytes(), new Slice());
+        List<Prospect> prospects = new ArrayList<>();
+        for (Ahead each : head.ahead) {
+            prospects.add(
+                    new Prospect(each.topic, each.atMs, rowsIn(in.getBytes(each.bytes, new Slice())), each.progress));
+        }
+        return prospects;
     }
 
     public static TableUpdate decode(Slice bytes) {
@@ -87,7 +139,11 @@ public final class TableUpdate {
     static TableUpdate read(ByteReader in) {
         Head head = Json.read(in.getSized(new Slice()).toArray(), Head.class);
         return new TableUpdate(
-                head, in.getBytes(head.tables.stream().mapToInt(Section::bytes).sum(), new Slice()));
+                head,
+                in.getBytes(
+                        head.tablesBytes()
+                                + head.ahead.stream().mapToInt(Ahead::bytes).sum(),
+                        new Slice()));
     }
 
     /// The end of the span that it settles.
