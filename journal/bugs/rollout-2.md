@@ -6,4 +6,4 @@
 - **Fix.** For an hour after the sixth rules begin, a key remembers that it has had a change with a place, as it does after a restore. A change with no place is then dropped, since it was copied before any that has one.
 - **Found beside it.** In that hour after a restore, every changed key set its timer for the same millisecond. Each now waits for an hour from its own change, and has one timer for each partition.
 - **Cost.** In that hour, each change writes two more cells. An old change of another partition loses too, although its timestamp is later.
-- **Tests.** `KeyedTablesTest.aChangeThatAnEarlierReleaseHasCopiedReplacesNoLaterOne` and `ChangeOrderTest`.
+- **Tests.** `LatestRowsTest` and `ChangeOrderTest`. A first test in the simulator passed without the fix, since its old job gave changes places too.

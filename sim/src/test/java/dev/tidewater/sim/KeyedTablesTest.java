@@ -14,14 +14,12 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Params;
 import dev.tidewater.api.TableTime;
 import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.savepoint.Allowances;
 import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
@@ -31,7 +29,6 @@ import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Scheduler;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -326,27 +323,6 @@ class KeyedTablesTest {
                 .mapToLong(i -> answers.get(i).timestampMs() - sentMs.get(i))
                 .max()
                 .orElseThrow();
-    }
-
-    @Test
-    void aChangeThatAnEarlierReleaseHasCopiedReplacesNoLaterOne() throws IOException {
-        Shop.Reading joining = flow -> {
-            var rows = flow.keyedTable("rows", TEXT, TEXT, TableTime.withHistory());
-            return flow.leftJoin("join", flow.source("in", TEXT, TEXT).byKey(TEXT), rows, (_, row) -> "" + row);
-        };
-        try (Shop shop = new Shop(1, Rules.during(Rules.FIFTH, () -> Shop.graphOf(joining)))) {
-            shop.send(shop.kafka(), "rows", "replaced", shop.scheduler.wallMs() + 90_000);
-            shop.pass(2);
-            shop.restore(shop.stop(), shop.kafka(), Allowances.NONE, Shop.graphOf(joining), 1);
-            shop.send(shop.kafka(), "rows", "latest");
-            shop.pass(2);
-            shop.send(shop.kafka(), "in", "");
-            shop.pass(90);
-            shop.send(shop.kafka(), "in", "");
-            shop.pass(2);
-
-            assertThat(Shop.read(shop.kafka(), "out")).containsExactly("latest 1", "latest 2");
-        }
     }
 
     @Test

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,16 +62,23 @@ class TablesAfterLeapTest {
     private int second;
     private final List<Integer> sent = new ArrayList<>();
 
-    /// The first two leaps are caught up with, and the third just fails to be.
+    /// The present catches up with a leap of 45 s, and just fails to with one of 61 s.
     @ParameterizedTest
-    @CsvSource({"45, 50, 1, 5", "45, 50, 1, 30", "61, 50, 1, 5", "45, 50, 27, 5", "86400, 50, 1, 5", "86400, 50, 27, 5"
+    @CsvSource({
+        "45, 50, 1, 5, false",
+        "45, 50, 1, 30, true",
+        "61, 50, 1, 5, false",
+        "45, 50, 27, 5, false",
+        "86400, 50, 27, 5, true"
     })
-    void theLeapsInputFindsItsChangesAndOtherInputTheRowsOfItsTime(int leap, int lasts, int inputEvery, int delay) {
+    void theLeapsInputFindsItsChangesAndOtherInputTheRowsOfItsTime(
+            int leap, int lasts, int inputEvery, int delay, boolean isStampedByBroker) {
         JobSpec spec =
                 new JobSpec(1, 4, 1, 2, "secret", Map.of("keyed", List.of(0L))).loading(Map.of("keyed", List.of(0L)));
         Layout layout = new Layout(Flow.graphOf(new Looking("job", delay), Map.of()), spec);
         world = World.of(layout, Setup.standard(2, 1), new Scheduler(null), new Dice(1));
-        var _ = List.of(topic("shared"), topic("keyed"));
+        Stream.of("shared", "keyed")
+                .forEach(name -> topic(name).setProducersClock(isStampedByBroker ? null : trueMs -> trueMs));
         Cluster cluster = new Cluster(world);
         world.scheduler().runFor(3 * SECOND);
 
