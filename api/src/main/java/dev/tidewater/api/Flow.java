@@ -218,7 +218,11 @@ public final class Flow {
             boolean needsRow) {
         LookingUp<K, V, T, R> rows = new LookingUp<>(new ValueState<>("row", table.valueCodec), joiner, needsRow);
         return merge(name, table.keyCodec, table.changes(), values)
-                .process(name, Rules.ofCaller() >= Rules.SIXTH ? new LatestRows<>(rows) : rows);
+                .process(
+                        name,
+                        Rules.ofCaller() >= Rules.SIXTH
+                                ? new LatestRows<>(rows, ProtobufKeys.emptyIn(table.keyCodec))
+                                : rows);
     }
 
     /// Brings two streams together by key, in order of time, in a stage called `name`.

@@ -5,11 +5,12 @@ import dev.tidewater.api.graph.OwnTimers;
 import dev.tidewater.api.table.Rivals;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// Keeps a join from giving a row that its table's topic has replaced, from the sixth rules on. It drops a change that
 /// a later one has overtaken, and rejects the values of a key whose latest change was rejected.
-record LatestRows<K, V, T, R>(LookingUp<K, V, T, R> rows)
+record LatestRows<K, V, T, R>(LookingUp<K, V, T, R> rows, Predicate<K> hasNoBytes)
         implements KeyedFunction<K, Either<TableChange<T>, V>, R>, OwnTimers {
     /// It is read only for a key without a row, so a new row need not remove it.
     private static final ValueState<Long> REJECTED_MS = new ValueState<>("last-rejected-change", Codecs.longs());
@@ -86,6 +87,10 @@ record LatestRows<K, V, T, R>(LookingUp<K, V, T, R> rows)
         if (found == null && context.get(REJECTED_MS) != null) {
             throw new IllegalStateException(
                     "the key's row is not known, since the table's latest change to it was rejected: replace or delete the row");
+        }
+        if (found == null && hasNoBytes.test(context.key())) {
+            throw new IllegalStateException(
+                    "the key's row is not known, since Protobuf writes a key of defaults with no bytes, and the table takes no change with an empty key");
         }
         rows.join(value, found, context);
     }

@@ -2,6 +2,7 @@ package dev.tidewater.api;
 
 import dev.tidewater.api.graph.Rules;
 import java.util.Arrays;
+import java.util.function.Predicate;
 
 /// The keys of a stage in Protobuf, which writes no bytes for a message of defaults. No key may be empty, so such a one
 /// is written as a field that no message has.
@@ -15,6 +16,12 @@ record ProtobufKeys<K>(Codec<K> plain) implements Codec<K> {
         return codec.storedForm().kind().startsWith("protobuf ") && Rules.ofCaller() >= Rules.SIXTH
                 ? new ProtobufKeys<>(codec)
                 : codec;
+    }
+
+    /// Tells the keys that a stock producer writes with no bytes, which no topic's reader takes.
+    static <K> Predicate<K> emptyIn(Codec<K> codec) {
+        Codec<K> ofKeys = codec.forUse(Use.KEY);
+        return around(codec) instanceof ProtobufKeys ? key -> Codecs.encode(ofKeys, key).length == 0 : _ -> false;
     }
 
     @Override

@@ -15,6 +15,7 @@ import dev.tidewater.api.Params;
 import dev.tidewater.api.TableTime;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.coordinator.Coordinator;
+import dev.tidewater.core.log.Cleanup;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
@@ -271,7 +272,35 @@ class KeyedTablesTest {
     }
 
     @Test
-    void eventsWaitIfCompactionMayHaveRemovedAnUnreadTombstone() {
+    void soDoesOneThatHasStoppedInItsHistory() {
+        JobSpec spec = new JobSpec(1, 4, 1, 2, "secret", Map.of("rows", List.of(0L)))
+                .withHistoryEnds(Map.of("rows", List.of(3L)));
+        Layout layout = new Layout(Flow.graphOf(new Mirroring("job"), Map.of()), spec);
+        World world = World.of(layout, Setup.standard(2, 1), new Scheduler(null), new Dice(1));
+        SimPartition rows = topic(world, "rows");
+        send(world, "rows", "k", "first", 0);
+        rows.holdAt(rows.end());
+        rows.produce(new Stored.Payload("k".getBytes(UTF_8), null, Map.of()));
+        send(world, "rows", "other", "second", 0);
+        Cluster cluster = new Cluster(world);
+        world.scheduler().runFor(30 * SECOND);
+        cluster.nodes().forEach(Node::kill);
+        rows.release();
+        world.scheduler().runFor(2 * DAY_MS * MS);
+        Cleaner.compactSink(rows, rows.end());
+        cluster.nodes().forEach(Node::start);
+        world.scheduler().runFor(60 * SECOND);
+
+        assertThat(output(world)).containsExactly("first");
+        assertThat(requireNonNull(cluster.leader()).gaps().accept("rows")).hasSize(1);
+        world.scheduler().runFor(10 * SECOND);
+        assertThat(output(world)).containsExactly("first", "second");
+        cluster.nodes().forEach(Node::kill);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 7})
+    void eventsWaitIfCompactionMayHaveRemovedAnUnreadTombstone(int daysKeptAfterwards) {
         World world = world(new Enriching("job", TableTime.loadedFirst(), false), 0);
         SimPartition rows = topic(world, "rows");
         send(world, "rows", "k", "deleted", 0);
@@ -282,6 +311,7 @@ class KeyedTablesTest {
         send(world, "rows", "other", "row", 0);
         world.scheduler().runFor(2 * DAY_MS * MS);
         Cleaner.compactSink(rows, rows.end());
+        world.brokers().cleanups.put("rows", new Cleanup(true, daysKeptAfterwards * DAY_MS));
         send(world, "in", "other", "", 0);
         cluster.nodes().forEach(Node::start);
         world.scheduler().runFor(60 * SECOND);

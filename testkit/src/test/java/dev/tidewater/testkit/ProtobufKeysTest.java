@@ -6,6 +6,8 @@ import com.google.protobuf.Int32Value;
 import dev.tidewater.api.Aggregate;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.TableTime;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -32,5 +34,22 @@ class ProtobufKeysTest {
                 .map(each -> each.key())
                 .as("the keys as another job reads them")
                 .containsOnly(Int32Value.of(0), Int32Value.of(1));
+    }
+
+    @Test
+    void aKeyedTableDoesNotDenyARowThatItCannotHaveRead() {
+        JobTester tester = Defined.tester(flow -> flow.leftJoin(
+                        "join",
+                        flow.source("in", Codecs.strings(), Codecs.ints()).by(Int32Value::of, Codecs.ints()),
+                        flow.keyedTable("rows", HOURS, Codecs.strings(), TableTime.loadedFirst()),
+                        (hour, row) -> hour + "=" + row)
+                .sink("out", Codecs.strings()));
+        tester.send("rows", Int32Value.of(0), "midnight");
+        tester.advance(Duration.ofSeconds(5));
+        List.of(0, 1).forEach(hour -> tester.send("in", "k", hour));
+        tester.advance(Duration.ofSeconds(5));
+
+        assertThat(Defined.output(tester)).containsExactly("1=null");
+        assertThat(tester.rejects()).anyMatch(reject -> reject.reason().contains("a key of defaults"));
     }
 }

@@ -346,7 +346,7 @@ public final class Ferry implements AutoCloseable {
             isLoading |= offset < stamps.loadedBefore();
             // Rows that a table has taken in may have been replaced by the history that it has not.
             long historyEnd = isTable && offset > first ? 0 : spec.historyEnd(partition);
-            OutsideReader.Guide guide = gaps.guide(partitions, historyEnd);
+            OutsideReader.Guide guide = gaps.guide(partitions, historyEnd, offset > first);
             merge.add(new Inflow(
                     log,
                     partition,

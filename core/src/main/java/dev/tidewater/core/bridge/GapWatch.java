@@ -1,5 +1,6 @@
 package dev.tidewater.core.bridge;
 
+import dev.tidewater.core.log.Cleanup;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Stage;
@@ -24,7 +25,9 @@ final class GapWatch {
 
     private final Consumer<Skip> onSkip;
     private final Set<Gap> open = new TreeSet<>(Gap.BY_PLACE);
+    private final TombstoneLife tombstones;
     private Gaps recorded;
+    private boolean hasBeenLevel;
     private boolean mindsDeletions;
     private long levelMs;
     private long presentMs;
@@ -37,18 +40,22 @@ final class GapWatch {
         this.mindsDeletions = mindsDeletions;
         this.onSkip = onSkip;
         this.recorded = start.knownGaps();
+        this.tombstones = new TombstoneLife(log, bridge.topic(), recorded.tombstoneMs());
         this.levelMs = recorded.levelMs() > 0
                 ? recorded.levelMs()
                 : Math.max(Math.max(start.heardMs(), start.timeMs()), startMs);
     }
 
     /// @param excusedTo what goes missing before this offset needs no consent
-    OutsideReader.Guide guide(int partition, long excusedTo) {
-        long historyEnd = Math.max(excusedTo, recorded.readTo().getOrDefault(partition, 0L));
+    /// @param hasBegun whether the job has had records of the partition, which a lost tombstone may have deleted
+    OutsideReader.Guide guide(int partition, long excusedTo, boolean hasBegun) {
+        long readTo = recorded.readTo().getOrDefault(partition, 0L);
+        long historyEnd = Math.max(excusedTo, readTo);
+        long tombstonesFrom = hasBegun ? readTo : historyEnd;
         return new OutsideReader.Guide() {
             @Override
             public boolean passes(Gap gap) {
-                if (!GapWatch.this.passes(gap, historyEnd)) {
+                if (!GapWatch.this.passes(gap, gap.kind() == Gap.Kind.COMPACTED ? tombstonesFrom : historyEnd)) {
                     return false;
                 }
                 if (gap.kind() == Gap.Kind.DELETED) {
@@ -59,12 +66,12 @@ final class GapWatch {
 
             @Override
             public long mindsTombstonesFrom() {
-                return mindsDeletions ? historyEnd : Long.MAX_VALUE;
+                return mindsDeletions ? tombstonesFrom : Long.MAX_VALUE;
             }
 
             @Override
-            public long unreadMs() {
-                return presentMs - levelMs;
+            public boolean hasAllTombstones(Cleanup cleanup) {
+                return presentMs - levelMs < tombstones.leastMs(cleanup);
             }
         };
     }
@@ -101,6 +108,9 @@ final class GapWatch {
         if (levelMs <= 0) {
             levelMs = presentMs;
         }
+        if (mindsDeletions) {
+            tombstones.review(hasBeenLevel && presentMs - levelMs < 3 * LEVEL_CHECK_MS, presentMs);
+        }
         if (mindsDeletions
                 && (check == null || (Math.abs(presentMs - check.askedMs) >= LEVEL_CHECK_MS && isOver(check, merge)))) {
             List<Partition> partitions =
@@ -114,6 +124,7 @@ final class GapWatch {
             return last.ends.isCompletedExceptionally();
         }
         levelMs = last.askedMs;
+        hasBeenLevel = true;
         return true;
     }
 
@@ -123,7 +134,7 @@ final class GapWatch {
 
     /// What is to be recorded.
     Gaps gaps() {
-        return new Gaps(List.copyOf(open), List.of(), mindsDeletions ? levelMs : 0);
+        return new Gaps(List.copyOf(open), List.of(), mindsDeletions ? levelMs : 0, tombstones.knownMs());
     }
 
     Optional<String> notice() {

@@ -3,6 +3,7 @@ package dev.tidewater.core.bridge;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -17,21 +18,26 @@ import org.jspecify.annotations.Nullable;
 /// @param found those at which it has had to wait
 /// @param accepted those that the operator lets it pass
 /// @param levelMs it has read all that the topic held at this time, or 0 if that is not known
+/// @param tombstoneMs see [TombstoneLife#knownMs]
 /// @param readTo for each partition, how far it had read before an accepted loss made it begin again
 /// @param salvage null unless a loss has done that
 public record Gaps(
         List<Gap> found,
         List<Gap> accepted,
         long levelMs,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long tombstoneMs,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         Map<Integer, Long> readTo,
 
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Salvage salvage) {
-    public static final Gaps NONE = new Gaps(List.of(), List.of(), 0);
+    public static final Gaps NONE = new Gaps(List.of(), List.of(), 0, 0);
 
-    Gaps(List<Gap> found, List<Gap> accepted, long levelMs) {
-        this(found, accepted, levelMs, Map.of(), null);
+    private static final Comparator<Gaps> LATER_KNOWLEDGE =
+            Comparator.comparingLong(Gaps::levelMs).thenComparingLong(Gaps::tombstoneMs);
+
+    Gaps(List<Gap> found, List<Gap> accepted, long levelMs, long tombstoneMs) {
+        this(found, accepted, levelMs, tombstoneMs, Map.of(), null);
     }
 
     /// An accepted gap may grow until the bridge is past it.
@@ -46,6 +52,7 @@ public record Gaps(
                 latest(found, other.found),
                 latest(accepted, other.accepted),
                 Math.max(levelMs, other.levelMs),
+                Collections.max(List.of(this, other), LATER_KNOWLEDGE).tombstoneMs,
                 furthest,
                 salvage == null || (other.salvage != null && other.salvage.rollback() > salvage.rollback())
                         ? other.salvage
@@ -59,7 +66,7 @@ public record Gaps(
                 .filter(doubt -> doubt.rollback() == next.rollback())
                 .forEach(doubt ->
                         left.computeIfPresent(doubt.partition(), (_, reached) -> Math.min(reached, doubt.from())));
-        return new Gaps(found, accepted, levelMs, left, next);
+        return new Gaps(found, accepted, levelMs, tombstoneMs, left, next);
     }
 
     /// The same after a partition has gone back to an offset.
@@ -68,7 +75,7 @@ public record Gaps(
         left.computeIfPresent(partition, (_, reached) -> Math.min(reached, offset));
         UnaryOperator<List<Gap>> others =
                 all -> all.stream().filter(gap -> gap.partition() != partition).toList();
-        return new Gaps(others.apply(found), others.apply(accepted), levelMs, left, salvage);
+        return new Gaps(others.apply(found), others.apply(accepted), levelMs, tombstoneMs, left, salvage);
     }
 
     private static List<Gap> latest(List<Gap> some, List<Gap> others) {

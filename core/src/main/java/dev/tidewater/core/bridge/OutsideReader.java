@@ -21,10 +21,13 @@ public final class OutsideReader extends ForwardingReader {
             return Long.MAX_VALUE;
         }
 
-        /// For how long the records that are still to be read may have been in the topic.
-        default long unreadMs() {
-            return Long.MAX_VALUE;
+        /// Whether the records that are still to be read are too young for a tombstone among them to be gone.
+        default boolean hasAllTombstones(Cleanup cleanup) {
+            return false;
         }
+
+        /// Hears that the reader has passed over values which were replaced and compacted.
+        default void onReplacedBefore(Partition partition, long offset) {}
     }
 
     private final Log log;
@@ -81,7 +84,8 @@ public final class OutsideReader extends ForwardingReader {
         if (cleanup == null) {
             return false;
         }
-        if (guide.unreadMs() < cleanup.tombstoneMs()) {
+        if (guide.hasAllTombstones(cleanup)) {
+            guide.onReplacedBefore(partition, reached);
             harmlessTo = records.compactedTo();
             return true;
         }

@@ -60,7 +60,8 @@ public record Progress(
 
     /// The operator's consent.
     public static Progress accepting(List<Gap> accepted) {
-        return new Progress(Map.of(), 0, 0, null, 0, null, null, null, false, new Gaps(List.of(), accepted, 0), null);
+        return new Progress(
+                Map.of(), 0, 0, null, 0, null, null, null, false, new Gaps(List.of(), accepted, 0, 0), null);
     }
 
     public Gaps knownGaps() {
@@ -114,9 +115,10 @@ public record Progress(
                         List.of(),
                         List.of(),
                         0,
+                        0,
                         knownGaps().readTo(),
                         knownGaps().salvage())
-                .plus(new Gaps(List.of(), List.of(), 0, offsets, null));
+                .plus(new Gaps(List.of(), List.of(), 0, 0, offsets, null));
         return then.plus(new Progress(Map.of(), 0, 0, null, 0, null, null, null, fenced, read, null));
     }
 

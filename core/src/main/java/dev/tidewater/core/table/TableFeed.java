@@ -7,6 +7,7 @@ import dev.tidewater.api.table.TableDraft;
 import dev.tidewater.core.bridge.Gap;
 import dev.tidewater.core.bridge.OutsideReader;
 import dev.tidewater.core.bridge.PartitionCount;
+import dev.tidewater.core.bridge.TombstoneLife;
 import dev.tidewater.core.log.Cleanup;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogRecord;
@@ -33,6 +34,7 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
     private final Log log;
     private final DeclaredTable<?, ?> table;
     private final boolean isAllFromTopic;
+    private final TombstoneLife tombstones;
     private final List<PartitionFeed> partitions = new ArrayList<>();
     private final List<Overtakers> overtakers = new ArrayList<>();
 
@@ -74,6 +76,7 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
         this.draft = draftOn(state.rows().getOrDefault(table.topic(), Rows.NONE));
         TableProgress progress = state.progress().get(table.topic());
         this.isLoading = progress == null;
+        this.tombstones = new TombstoneLife(log, table.topic(), progress == null ? 0 : progress.tombstoneMs());
         if (progress != null) {
             remark = progress.remark();
             places = progress.places();
@@ -121,6 +124,7 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
             lack = new Lack("its topic was made again", true);
         }
         topicId = log.topicId(topic());
+        tombstones.review(dueMs > nowMs, nowMs);
         if (lack != null) {
             return mend(lack);
         }
@@ -290,8 +294,15 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
     }
 
     @Override
-    public long unreadMs() {
-        return presentMs - levelMs;
+    public boolean hasAllTombstones(Cleanup cleanup) {
+        return presentMs - levelMs < tombstones.leastMs(cleanup);
+    }
+
+    @Override
+    public void onReplacedBefore(Partition partition, long offset) {
+        remark(
+                "compaction had removed unread records before offset %d of %s, so their keys kept the earlier rows until their next changes"
+                        .formatted(offset, partition));
     }
 
     @Override
@@ -375,7 +386,8 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
     }
 
     TableProgress progress() {
-        return new TableProgress(overtakers.stream().map(Overtakers::place).toList(), remark, topicId);
+        return new TableProgress(
+                overtakers.stream().map(Overtakers::place).toList(), remark, topicId, tombstones.knownMs());
     }
 
     /// Hands over its draft, and begins the next.

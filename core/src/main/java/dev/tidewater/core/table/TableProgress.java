@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
 /// @param places one for each partition
 /// @param remark the last thing that its owner had to be told, if any
 /// @param topicId that of the topic which the places are in, or null to take the one that has the name now
+/// @param tombstoneMs see [dev.tidewater.core.bridge.TombstoneLife#knownMs]
 public record TableProgress(
         List<Place> places,
         @Nullable Remark remark,
-        @Nullable String topicId) {
+        @Nullable String topicId,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long tombstoneMs) {
     public TableProgress(List<Place> places, @Nullable Remark remark) {
-        this(places, remark, null);
+        this(places, remark, null, 0);
     }
 
     /// The first offset that has not taken effect, and a batch that the partition was seen to hold.

@@ -169,6 +169,28 @@ class TableFeedTest {
         assertThat(feed.lack()).get().asString().contains("compaction");
     }
 
+    @Test
+    void raisingTheTombstonesRetentionAfterwardsHidesNoDeletion() {
+        hideADeletion();
+        topic.cleanup = Cleanup.COMPACTED;
+        run(10_000);
+
+        assertThat(rowsAt(nowMs)).isEqualTo(Map.of("kept", "old", "changed", "new"));
+    }
+
+    @Test
+    void aValueThatWasCompactedUnreadIsReported() {
+        run(10_000);
+        write(0, "k", "replaced");
+        write(0, "k", "last");
+        stopFor(20_000);
+        topic.compactAway(0, 0);
+        run(10_000);
+
+        assertThat(rowsAt(nowMs)).isEqualTo(Map.of("k", "last"));
+        assertThat(requireNonNull(feed.progress().remark()).text()).contains("compaction", "rows-0");
+    }
+
     private void hideADeletion() {
         topic.cleanup = new Cleanup(true, 30_000);
         Stream.of("kept", "deleted", "changed").forEach(key -> write(0, key, "old"));

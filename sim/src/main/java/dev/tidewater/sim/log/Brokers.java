@@ -2,6 +2,7 @@ package dev.tidewater.sim.log;
 
 import static dev.tidewater.sim.world.Scheduler.MS;
 
+import dev.tidewater.core.log.Cleanup;
 import dev.tidewater.core.log.FenceMemory;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.sim.world.Actor;
@@ -17,6 +18,9 @@ import java.util.stream.IntStream;
 
 /// The log's servers.
 public final class Brokers {
+    /// What the topics say of their settings, where that is not the default. It changes nothing that is removed.
+    public final Map<String, Cleanup> cleanups = new HashMap<>();
+
     /// Kafka keeps a fence for a day. This is only just long enough for the leader not to keep fences alive.
     public static final FenceMemory USUAL_MEMORY = new FenceMemory(80_000, 10_000);
 

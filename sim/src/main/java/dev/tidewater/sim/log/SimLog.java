@@ -3,6 +3,7 @@ package dev.tidewater.sim.log;
 import static dev.tidewater.sim.world.Scheduler.MS;
 
 import dev.tidewater.core.log.Appender;
+import dev.tidewater.core.log.Cleanup;
 import dev.tidewater.core.log.FenceMemory;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Landmarks;
@@ -46,6 +47,11 @@ public final class SimLog implements Log {
         this.actor = actor;
         this.network = network;
         this.dice = dice;
+    }
+
+    @Override
+    public Cleanup cleanup(String topic) {
+        return brokers.cleanups.getOrDefault(topic, Cleanup.COMPACTED);
     }
 
     @Override
