@@ -44,6 +44,10 @@ final class BridgedTimes {
         hasUndeclaredVersion |= bridging.declaredTime() == null;
     }
 
+    boolean isTable() {
+        return isTable;
+    }
+
     /// Whether a declaration allows what becomes of a copy. One that is late must have taken more than the lateness,
     /// unless the declaration has changed, or the broker's clock has gone back and so tells nothing.
     ///

@@ -94,7 +94,7 @@ final class ForwardCheck {
                 fault = finding(Kind.SURPLUS, origin, copy, "was copied here, but should not have been");
             } else if (origin > due.offset()) {
                 fault = finding(Kind.LOST, due.offset(), copy, "has no copy, although a later record has");
-            } else if (due.digest() == UNREAD ? copy.key() != null : !isTrueCopy(copy, due)) {
+            } else if (due.digest() == UNREAD ? copy.key() != null : !isTrueCopy(copy, from, due)) {
                 fault = finding(Kind.ALTERED, origin, copy, "differs from its copy");
             } else {
                 long givenMs = signed.timeMs() == 0 ? copy.timestamp() : signed.timeMs();
@@ -174,12 +174,16 @@ final class ForwardCheck {
                 "offset %d of %s has the time %d, but has counted at %d".formatted(offset, from, ownMs, countedMs));
     }
 
-    private static boolean isTrueCopy(ConsumerRecord<byte[], byte[]> copy, Notes.Stray original) {
+    /// A keyed table's change has its place instead of its headers.
+    private boolean isTrueCopy(ConsumerRecord<byte[], byte[]> copy, Partition from, Notes.Stray original) {
         Envelope envelope = new StockRecord(copy).copiedEnvelope();
-        return digest(copy) == original.digest()
-                && (envelope.equals(Envelope.NONE)
-                        || ChangePlace.in(envelope) != null
-                        || envelope.hashCode() == original.envelopeHash());
+        ChangePlace place = times.isTable() ? ChangePlace.in(envelope) : null;
+        boolean hasTrueEnvelope = place == null
+                ? envelope.equals(Envelope.NONE) || envelope.hashCode() == original.envelopeHash()
+                : place.partition() == from.index()
+                        && place.offset() == original.offset()
+                        && envelope.timestampMs() == original.timeMs();
+        return hasTrueEnvelope && digest(copy) == original.digest();
     }
 
     static long digest(ConsumerRecord<byte[], byte[]> record) {

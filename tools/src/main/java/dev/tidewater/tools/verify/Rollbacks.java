@@ -9,7 +9,8 @@ import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
+import java.util.function.Function;
+import dev.tidewater.core.logbook.Outcome;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -52,11 +53,20 @@ record Rollbacks(Rewinds rewinds, List<Logbook.Accepted> accepted) {
 
     /// Whether `accept-loss` has said that a sink's record may be abandoned. Later output can get the same offset.
     boolean list(Partition sink, long offset, int generation) {
+        return isAmong(Outcome::abandoned, sink, offset, generation);
+    }
+
+    /// Whether it has said that the record may be sent again, which excuses no wrong one.
+    boolean mayRepeat(Partition sink, long offset, int generation) {
+        return isAmong(Outcome::repeated, sink, offset, generation);
+    }
+
+    private boolean isAmong(Function<Outcome, List<Outcome.Sent>> list, Partition sink, long offset, int generation) {
         return since(generation) > 0
                 && accepted.stream()
                         .map(Logbook.Accepted::outcome)
                         .filter(Objects::nonNull)
-                        .flatMap(outcome -> Stream.concat(outcome.abandoned().stream(), outcome.repeated().stream()))
+                        .flatMap(outcome -> list.apply(outcome).stream())
                         .anyMatch(sent ->
                                 sent.sink().equals(sink) && sent.offsets().contains(offset));
     }

@@ -12,7 +12,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The output of a bin that has gone back to a restore point. The last record under each ordinal stands if the bin's
-/// count covers it, and has to equal the reference's. Every other record has to be listed as perhaps abandoned.
+/// count covers it, and has to equal the reference's. Every other record has to be listed as perhaps abandoned,
+/// or be repeated to keep the order.
 ///
 /// It holds the side that is ahead, and the listed records, since a later one may replace them.
 final class StandingOutput implements BinOutput {
@@ -31,6 +32,7 @@ final class StandingOutput implements BinOutput {
 
         long rollbacksSince;
         boolean isListed;
+        boolean mayRepeat;
 
         boolean isRight() {
             return due != null && found != null && due.sameAs(found);
@@ -78,6 +80,7 @@ final class StandingOutput implements BinOutput {
             slot.found = record;
             slot.rollbacksSince = since;
             slot.isListed = rollbacks.list(sink, record.offset(), generation);
+            slot.mayRepeat = rollbacks.mayRepeat(sink, record.offset(), generation);
             compare(record.ordinal(), slot);
         }
     }
@@ -107,7 +110,7 @@ final class StandingOutput implements BinOutput {
             if ((slot.found.sameAs(record) && !isOvertaken(slot.found)) || slot.rollbacksSince == since) {
                 return new Fault(Kind.DOUBLED, record, record + " repeats " + slot.found);
             }
-            if (!slot.isListed) {
+            if (!slot.isListed && !(slot.mayRepeat && slot.found.sameAs(record))) {
                 return new Fault(Kind.UNLISTED, slot.found, slot.found + " is replaced by " + record);
             }
         }
@@ -119,7 +122,7 @@ final class StandingOutput implements BinOutput {
     private void compare(long ordinal, Slot slot) {
         if (slot.isRight()) {
             matched++;
-            if (!slot.isListed) {
+            if (!slot.isListed && !slot.mayRepeat) {
                 open.remove(ordinal);
             }
         }

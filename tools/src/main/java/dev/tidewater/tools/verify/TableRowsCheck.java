@@ -17,7 +17,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,7 +35,11 @@ import org.jspecify.annotations.Nullable;
 /// that counts at another time than its own is reported as beyond judgement.
 final class TableRowsCheck implements AutoCloseable {
     /// @param value null for a deletion
-    private record Change(long stampMs, @Nullable ByteBuffer value) {}
+    private record Change(long stampMs, @Nullable ByteBuffer value) {
+        static Change of(ConsumerRecord<byte[], byte[]> record) {
+            return new Change(record.timestamp(), record.value() == null ? null : ByteBuffer.wrap(record.value()));
+        }
+    }
 
     private final class Part {
         final Partition partition = new Partition(table.topic(), parts.size());
@@ -53,8 +56,8 @@ final class TableRowsCheck implements AutoCloseable {
     private @Nullable TableProgress last;
     private String rowsId = "";
 
-    /// The keys of the changes that may have counted ahead of their turn. They are judged in their turn.
-    private final Set<ByteBuffer> ahead = new HashSet<>();
+    /// By key, the changes that may have counted ahead of their turn.
+    private final Map<ByteBuffer, List<Change>> ahead = new HashMap<>();
 
     private boolean isWhole = true;
 
@@ -152,10 +155,11 @@ final class TableRowsCheck implements AutoCloseable {
             part.unseen.addAll(part.records.poll(Patience.POLL));
             patience.demand(part.records.position(), part.partition);
         }
-        part.unseen.stream()
-                .takeWhile(record -> record.offset() < to)
+        var records = part.unseen.stream().takeWhile(record -> record.offset() < to).toList();
+        isWhole &= records.size() >= to - part.position;
+        records.stream()
                 .filter(record -> record.key() != null)
-                .forEach(record -> ahead.add(keyOf(record.key())));
+                .forEach(record -> ahead.computeIfAbsent(keyOf(record.key()), _ -> new ArrayList<>()).add(Change.of(record)));
     }
 
     /// Whether the newest progress shows only plain reading of records that the topic still reaches. A remark stays.
@@ -190,9 +194,8 @@ final class TableRowsCheck implements AutoCloseable {
                 if (last != null) {
                     judgeTime(record.timestamp(), fromMs);
                 }
-                ByteBuffer value = record.value() == null ? null : ByteBuffer.wrap(record.value());
                 changes.computeIfAbsent(keyOf(record.key()), _ -> new HashMap<>())
-                        .put(part, new Change(record.timestamp(), value));
+                        .put(part, Change.of(record));
             }
         }
         isWhole &= shown == to - part.position;
@@ -215,7 +218,7 @@ final class TableRowsCheck implements AutoCloseable {
         }
         long wrong = Stream.of(rows.keySet(), found.keySet(), changes.keySet())
                 .flatMap(Set::stream)
-                .filter(key -> !ahead.contains(key))
+                .filter(key -> ahead.getOrDefault(key, List.of()).stream().noneMatch(change -> Objects.equals(change.value, found.get(key))))
                 .filter(key -> changes.containsKey(key)
                         ? !mayWin(requireNonNull(changes.get(key)).values(), found.get(key))
                         : !Objects.equals(rows.get(key), found.get(key)))

@@ -97,6 +97,13 @@ class AfterLossTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"a0 b1 d1+, UNLISTED", "a0 d1 e2, UNLISTED", "a0 d1 d1+, DOUBLED"})
+    void thatRecordsMayBeRepeatedExcusesNothingElse(String sink, Kind kind) throws InterruptedException {
+        repeatedTo = 3;
+        assertThat(findings(sink, 1, 2)).containsExactly(kind);
+    }
+
+    @ParameterizedTest
     @CsvSource(textBlock = """
             a0,               3, 2, LOST
             d1+,              1, 2, LOST

@@ -18,6 +18,9 @@ import dev.tidewater.core.wire.Signer;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import dev.tidewater.api.graph.ChangePlace;
+import dev.tidewater.api.graph.Envelope;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,6 +69,13 @@ class BridgeCheckTest {
         pass(0, 5_000, copyMs, timing);
         passFrontier(6_000);
         assertThat(run.check(scratch).findings()).extracting(Finding::kind).containsExactly(Finding.Kind.MISTIMED);
+    }
+
+    @Test
+    void soDoesOneThatHasAPlaceInsteadOfItsHeadersThoughItIsNoTablesChange() throws InterruptedException {
+        byte[] place = new ChangePlace(0, 0, 2, 0).toEnvelope(4_000).toBytes();
+        pass(0, 4_000, 4_000, null, new Header(Envelope.HEADER, Slice.of(place)));
+        assertThat(run.check(scratch).findings()).extracting(Finding::kind).containsExactly(Finding.Kind.ALTERED);
     }
 
     @Test
@@ -166,7 +176,7 @@ class BridgeCheckTest {
         laneMs = timeMs;
     }
 
-    private void pass(int partition, long stampMs, long timeMs, @Nullable Timing timing) {
+    private void pass(int partition, long stampMs, long timeMs, @Nullable Timing timing, Header... more) {
         Partition from = new Partition("in", partition);
         Slice text = Slice.of(("at " + timeMs).getBytes(UTF_8));
         ByteWriter origin = new ByteWriter();
@@ -174,7 +184,7 @@ class BridgeCheckTest {
                 .write(origin, new Signer(layout.spec()), HOME, text, text);
         logs.appender(from, stampMs).append(text, text);
         logs.appender(layout.stage(0).partition(0), COPIED_MS)
-                .append(text, text, new Header(Origin.HEADER, new Slice().set(origin)));
+                .append(text, text, Stream.concat(Stream.of(new Header(Origin.HEADER, new Slice().set(origin))), Stream.of(more)).toArray(Header[]::new));
         emit(text.toArray(), Math.max(laneMs, timeMs));
     }
 

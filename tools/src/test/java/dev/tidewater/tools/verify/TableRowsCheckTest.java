@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TableRowsCheckTest {
     private static final byte[] KEY = "usd".getBytes(UTF_8);
@@ -66,6 +68,17 @@ class TableRowsCheckTest {
         assertThat(run.check(scratch).findings()).singleElement().asString().contains("1 rows differ");
     }
 
+    @ParameterizedTest
+    @CsvSource({"new, 0", "prompt, 0", "old, 1"})
+    void onlyARecordOfItsTopicMayOvertakeAChange(String row, int findings) throws InterruptedException {
+        settle(0, 15_000, "new", 1);
+        write(0, 60_000, "from a fast clock");
+        write(0, 10_000, "prompt");
+        settle(15_000, 16_000, row, new TableProgress.Place(1, null, 3));
+
+        assertThat(run.check(scratch).findings()).hasSize(findings);
+    }
+
     @Test
     void aLateChangeAndRowsWhoseRecordsAreGoneAreNotJudged() throws InterruptedException {
         settle(0, 18_000, "new", 1);
@@ -84,8 +97,12 @@ class TableRowsCheckTest {
     }
 
     private void settle(long fromMs, long untilMs, String value, long readOfFirst) {
+        settle(fromMs, untilMs, value, new TableProgress.Place(readOfFirst, null));
+    }
+
+    private void settle(long fromMs, long untilMs, String value, TableProgress.Place first) {
         Rows rows = Rows.NONE.with(List.of(new Row(KEY, value.getBytes(UTF_8))));
-        var places = List.of(new TableProgress.Place(readOfFirst, null), new TableProgress.Place(1, null));
+        var places = List.of(first, new TableProgress.Place(1, null));
         TableState state =
                 new TableState(untilMs, Map.of("rates", rows), Map.of("rates", new TableProgress(places, null)));
         Appender log = run.logs.appender(run.layout.tableLog(), 0);
