@@ -88,6 +88,7 @@ final class ResizeLossScene implements AutoCloseable {
     private final List<OutputCount> keptCounts = new ArrayList<>();
 
     private boolean isQuiet;
+    private long acceptedNs;
     private Cluster former;
     private final List<Resizer> resizers = new ArrayList<>();
 
@@ -303,6 +304,7 @@ final class ResizeLossScene implements AutoCloseable {
         Optional<String> refusal = ask(leader -> leader.acceptLosses(recovery));
         refusal.ifPresent(why -> assertThat(logbook().begun()).as(why).isNull());
         if (refusal.isEmpty()) {
+            acceptedNs = scheduler.nowNs();
             outcomes.add(requireNonNull(logbook().accepted().getLast().outcome()));
         }
         return refusal;
@@ -386,16 +388,41 @@ final class ResizeLossScene implements AutoCloseable {
         }
         Standing standing = new Standing(counts, first.brokers());
         for (String sink : SINKS) {
+            Set<Counting.Input> due = survivors.stream()
+                    .filter(input -> input.sinks().contains(sink))
+                    .collect(toSet());
+            Map<String, List<Counting.Input>> state =
+                    workload.stateIn(first.brokers().partitions(sink));
             if (outcome().givenUp().stream().noneMatch(partition -> feeds(partition, sink))) {
-                Set<Counting.Input> due = survivors.stream()
-                        .filter(input -> input.sinks().contains(sink))
-                        .collect(toSet());
-                Map<String, List<Counting.Input>> state =
-                        workload.stateIn(first.brokers().partitions(sink));
                 demandState(sink, state, due);
                 demandOutput(sink, state, due, standing);
+            } else {
+                demandWhatIsNotGivenUp(sink, state, due, standing);
             }
         }
+    }
+
+    /// An input from after the last acceptance counts once, and has one answer that stands.
+    private void demandWhatIsNotGivenUp(
+            String sink, Map<String, List<Counting.Input>> state, Set<Counting.Input> due, Standing standing) {
+        Predicate<Counting.Input> isLater = input -> input.atNs() > acceptedNs;
+        List<Counting.Input> later = due.stream().filter(isLater).toList();
+        assertThat(state.values().stream().flatMap(List::stream).filter(isLater))
+                .as("the later input behind %s", sink)
+                .containsExactlyInAnyOrderElementsOf(later);
+        assertThat(first.brokers().partitions(sink).stream()
+                        .flatMap(partition -> partition.records().stream()
+                                .filter(record -> standing.of(partition.name(), record.offset()) == Standing.Verdict.STANDS))
+                        .map(Stored::payload)
+                        .filter(answer -> !isQuestion(answer))
+                        .map(workload::inputOf)
+                        .filter(isLater))
+                .as("the later input that is answered in %s", sink)
+                .containsExactlyInAnyOrderElementsOf(later);
+    }
+
+    private static boolean isQuestion(Stored.Payload answer) {
+        return new String(requireNonNull(answer.value()), UTF_8).startsWith(Counting.QUESTION);
     }
 
     private static boolean feeds(Partition lane, String sink) {
@@ -446,7 +473,7 @@ final class ResizeLossScene implements AutoCloseable {
         for (SimPartition partition : first.brokers().partitions(sink)) {
             for (Stored record : partition.records()) {
                 Stored.Payload answer = record.payload();
-                if (new String(requireNonNull(answer.value()), UTF_8).startsWith(Counting.QUESTION)) {
+                if (isQuestion(answer)) {
                     continue;
                 }
                 if (isUnreplaced(sink, answer)) {

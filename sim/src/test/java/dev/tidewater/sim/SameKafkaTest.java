@@ -17,6 +17,7 @@ import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.world.Scheduler;
 import dev.tidewater.state.savepoint.Savepoint;
 import dev.tidewater.state.store.CheckpointStore;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -152,6 +153,28 @@ class SameKafkaTest {
             assertThat(Shop.read(shop.kafka(), "job.rejects"))
                     .doesNotHaveDuplicates()
                     .isEqualTo(sent);
+        }
+    }
+
+    /// Each key is written to both partitions, so one of the two is misplaced. The keys are no UTF-8.
+    @Test
+    @KnownBug(id = "reading-1", failsWith = "the rejects of both jobs")
+    void aMisplacedKeyThatCannotBeReadIsRejectedOnce() throws IOException {
+        try (Shop shop = withLanes(2)) {
+            List<String> sent = new ArrayList<>();
+            shop.ask(true);
+            while (!shop.run().state().isOver()) {
+                for (var partition : shop.kafka().brokers().partitions("in")) {
+                    sent.add("unreadable" + sent.size());
+                    partition.produce(new Stored.Payload(new byte[] {-1}, sent.getLast().getBytes(UTF_8), Map.of()));
+                }
+                shop.scheduler.runFor(5 * Scheduler.MS);
+            }
+            shop.restore(shop.awaitSavepoint(), shop.kafka(), Allowances.NONE);
+
+            assertThat(Shop.read(shop.kafka(), "job.rejects"))
+                    .as("the rejects of both jobs")
+                    .containsExactlyInAnyOrderElementsOf(sent);
         }
     }
 }

@@ -156,7 +156,6 @@ class WrongClockTest {
     @ValueSource(longs = {3_600_000, -3_600_000})
     void nodesThatAllStartWithOneWrongClockMoveNoStamp(long aheadMs) {
         scene.killAll();
-        scene.pass(10);
         skewAllNodes(aheadMs);
         scene.startAll();
         scene.sendFor(30);

@@ -69,6 +69,8 @@ class KeyedTableTest {
                 .hasMessageContainingAll("'added' would lack the rows", "savepoint --final");
         assertThatThrownBy(() -> tester.upgrade(job, Map.of(), "all"))
                 .hasMessageContaining("'all' would lack the rows");
+        assertThatThrownBy(() -> tester.upgrade(job, Map.of(), "all/row"))
+                .hasMessageContaining("takes only these for this job: all, known");
         tester.upgrade(job);
         tester.send("trips", "van", "third");
         tester.advanceTo(70_000);

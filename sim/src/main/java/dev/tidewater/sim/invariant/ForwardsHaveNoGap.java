@@ -3,6 +3,7 @@ package dev.tidewater.sim.invariant;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.graph.ChangePlace;
 import dev.tidewater.api.graph.Envelope;
+import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.BridgeShare;
 import dev.tidewater.core.model.KeyHash;
@@ -139,7 +140,8 @@ public final class ForwardsHaveNoGap implements Invariant {
     /// A keyed table's change has its place instead of its headers.
     private boolean isTrueEnvelope(Envelope copied, Origin origin) {
         Envelope original = originalOf(origin).envelope(false);
-        ChangePlace place = ChangePlace.in(copied);
+        boolean isTable = layout.graph().rootOfStage(origin.lane().stage()) instanceof Node.Source source && source.bridging().isTable();
+        ChangePlace place = isTable ? ChangePlace.in(copied) : null;
         return place == null
                 ? copied.equals(Envelope.NONE) || copied.equals(original)
                 : place.partition() == origin.lane().index()

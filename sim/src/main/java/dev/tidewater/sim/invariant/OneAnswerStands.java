@@ -96,14 +96,14 @@ public final class OneAnswerStands implements Invariant {
                 Arrays.toString(record.payload().key()));
     }
 
+    /// An earlier output of its key has to have come between the record and its equal.
     private boolean isListedRepeat(Partition sink, Stored record) {
+        long ordinal = Standing.positionOf(record).ordinal();
         return isListed(sink, record.offset(), Outcome::repeated)
-                && brokers.partition(sink).records().stream()
-                        .anyMatch(later -> later.offset() > record.offset()
-                                && Arrays.equals(
-                                        later.payload().value(),
-                                        record.payload().value())
-                                && keyOf(sink, later).equals(keyOf(sink, record)));
+                && brokers.partition(sink).recordsFrom(record.offset()).stream()
+                        .filter(later -> keyOf(sink, later).equals(keyOf(sink, record)))
+                        .dropWhile(later -> Standing.positionOf(later).ordinal() >= ordinal)
+                        .anyMatch(later -> Arrays.equals(later.payload().value(), record.payload().value()));
     }
 
     private boolean isListed(Partition sink, long offset, Function<Outcome, List<Outcome.Sent>> list) {

@@ -215,9 +215,10 @@ public record Traffic(Layout layout, Values values, int keys, int perSecond, dou
     }
 
     /// Random bytes can have the form of another job's copy, at which a bridge rightly stops for the operator.
-    static byte[] malformed(byte[] origin, byte[] key, Partition partition, int partitions) {
-        Leftovers.Kind kind = Leftovers.kindOf(Slice.of(origin), Slice.of(key), partition, partitions);
-        return kind == Leftovers.Kind.EVENT ? origin : Arrays.copyOf(origin, origin.length + 1);
+    /// Of 20 bytes, that is the first version and three numbers of one byte each, before the signature.
+    static byte[] malformed(byte[] origin) {
+        boolean hasForm = origin[0] == Origin.UNTIMED && origin[1] >= 0 && origin[2] >= 0 && origin[3] >= 0;
+        return hasForm ? Arrays.copyOf(origin, origin.length + 1) : origin;
     }
 
     private void produce(World world, Stage stage, Dice dice) {
@@ -243,9 +244,7 @@ public record Traffic(Layout layout, Values values, int keys, int perSecond, dou
             case 5 -> any.produce(new Payload(key, value, Map.of(Control.HEADER, new byte[0])));
             case 6 -> {
                 byte[] noise = dice.bytes(20);
-                byte[] origin = bridged == null
-                        ? noise
-                        : malformed(noise, key, any.name(), bridged.partitions().size());
+                byte[] origin = bridged == null ? noise : malformed(noise);
                 any.produce(new Payload(key, value, Map.of(Origin.HEADER, origin)));
             }
             case 7 -> replayInto(dice.chance(0.7) ? home : any, home.records(), dice);

@@ -17,7 +17,7 @@ class TrafficTest {
         byte[] wellFormed = HexFormat.of().parseHex("01020304" + "ab".repeat(16));
         assertThat(kindOf(wellFormed)).isEqualTo(Leftovers.Kind.BRIDGES_COPY);
 
-        assertThat(kindOf(Traffic.malformed(wellFormed, KEY, OUTSIDE, 1))).isEqualTo(Leftovers.Kind.EVENT);
+        assertThat(kindOf(Traffic.malformed(wellFormed))).isEqualTo(Leftovers.Kind.EVENT);
     }
 
     private static Leftovers.Kind kindOf(byte[] header) {
