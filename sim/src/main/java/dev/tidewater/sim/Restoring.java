@@ -157,7 +157,7 @@ public final class Restoring {
     public long run() {
         answers.watchSinks(world.layout(), world.brokers());
         produce();
-        scheduler.every(dice.scale(40, 300) * MS, this::produce);
+        scheduler.every(dice.scale(20, 200) * MS, this::produce);
         Cluster chained = isChain() ? chain() : null;
         for (int left = placesKeys || isChain() ? 0 : dice.between(1, 2) - (resizes ? 1 : 0); left > 0; left--) {
             replace(resized(suffer(world)));

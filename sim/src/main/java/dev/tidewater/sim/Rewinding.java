@@ -163,9 +163,10 @@ public final class Rewinding implements Invariant {
         Accident first = overcomeAnAccident(isKeeping || sequel.chance(0.15), null);
         boolean keepsState = logbook().accepted().getFirst().wentBackTo() == null;
         boolean hasSecond = (isKeeping || !keepsState) && sequel.chance(0.3);
+        Accident last = first;
         if (hasSecond) {
             losses.expectAnother();
-            var _ = isKeeping
+            last = isKeeping
                     ? overcomeAnAccident(sequel.chance(0.7) || isForgetful, null)
                     : overcomeAnAccident(false, sequel.chance(0.3) && !isTrimmed ? first.backup() : null);
         }
@@ -184,8 +185,10 @@ public final class Rewinding implements Invariant {
         // The questions for state add to the sinks.
         OutputGoesOn output = new OutputGoesOn(workload, world.brokers());
         kept.demand(outcomes, new Standing(requireNonNull(cluster.leader()).outputCounts(), world.brokers()));
+        long acceptedNs = last.acceptedNs();
+        output.demand(input -> input.atNs() > acceptedNs, 1);
         if (!hasSecond && (!isForgetful || outcomes.getFirst().expired().isEmpty())) {
-            demandFewRepeats(output, first.lost(), first.lostNs(), first.acceptedNs());
+            demandFewRepeats(output, first.lost(), first.lostNs());
         }
     }
 
@@ -417,11 +420,10 @@ public final class Rewinding implements Invariant {
         }
     }
 
-    private void demandFewRepeats(OutputGoesOn output, List<Partition> lost, long lostNs, long acceptedNs) {
+    private void demandFewRepeats(OutputGoesOn output, List<Partition> lost, long lostNs) {
         Predicate<Partition> isLedger =
                 partition -> partition.topic().equals(layout.clusterLedger().topic());
         boolean lostInput = lost.stream().anyMatch(this::isInput);
-        output.demand(input -> input.atNs() > acceptedNs, 1);
         output.demand(input -> input.atNs() > lostNs, lostInput ? 2 : 1);
         if (lost.stream().allMatch(isLedger)) {
             output.demand(_ -> true, 1);

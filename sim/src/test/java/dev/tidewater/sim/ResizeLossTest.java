@@ -11,6 +11,7 @@ import dev.tidewater.sim.ResizeLossScene.Part;
 import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.world.Dice;
+import dev.tidewater.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -234,6 +235,16 @@ class ResizeLossTest {
             assertThat(lateCopies).isNotEmpty();
             lateCopies.forEach(Runnable::run);
             scene.demandRight();
+        }
+    }
+
+    @Test
+    @KnownBug(id = "J-52", failsWith = "has been taking its savepoint for 100 s")
+    void aResizeDoesNotWaitOutALongCheckpointInterval() {
+        try (ResizeLossScene scene = new ResizeLossScene(1, 300_000)) {
+            scene.resize(2);
+
+            assertThat(scene.hasTakenOver()).isTrue();
         }
     }
 

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 class RestoringTest {
     @ParameterizedTest
-    @ValueSource(longs = {21, 121, 571})
+    @ValueSource(longs = {21, 71, 121, 571})
     void successorsTogetherSendWhatASingleRunWould(long seed) {
         assertThat(new Restoring(seed, null).run()).isPositive();
     }

@@ -17,13 +17,15 @@ import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.world.Scheduler;
 import dev.tidewater.state.savepoint.Savepoint;
 import dev.tidewater.state.store.CheckpointStore;
-import dev.tidewater.testing.KnownBug;
+import dev.tidewater.core.model.Formats;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// A job is replaced on its own brokers. The right answers come from what each test has sent.
 class SameKafkaTest {
@@ -157,10 +159,10 @@ class SameKafkaTest {
     }
 
     /// Each key is written to both partitions, so one of the two is misplaced. The keys are no UTF-8.
-    @Test
-    @KnownBug(id = "reading-1", failsWith = "the rejects of both jobs")
-    void aMisplacedKeyThatCannotBeReadIsRejectedOnce() throws IOException {
-        try (Shop shop = withLanes(2)) {
+    @ParameterizedTest
+    @ValueSource(ints = {Formats.FIFTH, Formats.NEWEST})
+    void aMisplacedKeyThatCannotBeReadIsRejectedOnce(int format) throws IOException {
+        try (Shop shop = new Shop(2, Shop.graphOf(flow -> flow.source("in", TEXT, TEXT, Partitioning.ANY)), format, Map.of())) {
             List<String> sent = new ArrayList<>();
             shop.ask(true);
             while (!shop.run().state().isOver()) {

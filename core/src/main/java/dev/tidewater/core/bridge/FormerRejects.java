@@ -30,21 +30,22 @@ public final class FormerRejects {
 
     public boolean contains(int partition, LogRecord record) {
         for (Restoration.Former former : formers) {
-            if (wasRejected(former.rejectedTo(), partition, record)) {
+            if (wasRejected(former, partition, record)) {
                 return true;
             }
         }
         return false;
     }
 
-    private boolean wasRejected(List<Long> rejectedTo, int index, LogRecord record) {
+    private boolean wasRejected(Restoration.Former former, int index, LogRecord record) {
+        List<Long> rejectedTo = former.rejectedTo();
         int lanes = rejectedTo.size();
         if (index >= lanes || Splice.inPartition(record.offset()) >= rejectedTo.get(index) || Control.isIn(record)) {
             return false;
         }
         return Copies.isUnfit(record, Graph.MAX_RECORD_BYTES)
                 || Leftovers.kindOf(record, stage.partition(index), lanes).mayBeForward()
-                || ((record.keyHash() & Integer.MAX_VALUE) % lanes != index
+                || (!former.forwardsAnyKey() && (record.keyHash() & Integer.MAX_VALUE) % lanes != index
                         && !decodes(record.key().toArray()));
     }
 

@@ -18,10 +18,12 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import dev.tidewater.api.graph.Rules;
+import dev.tidewater.core.model.JobVersion;
 /// Where a job goes on in the topics that it takes over from the job of a savepoint.
 ///
 /// @param earlier what that job had taken over itself
-/// @param secret that job's, as is `signedLanes`
+/// @param secret that job's, as are `signedLanes` and `format`
 /// @param shared the topics of that job which are still the very same, so that its offsets hold in them
 
 public record Succession(
@@ -30,6 +32,7 @@ public record Succession(
         Restoration.Inheritance earlier,
         String secret,
         int signedLanes,
+        int format,
         Set<String> shared) {
     /// Where the input goes on in each partition of a topic. It is empty unless the former job read that topic.
     public Optional<List<Long>> startIn(String topic, int partitions) {
@@ -105,8 +108,13 @@ public record Succession(
         return Stream.concat(
                         before,
                         Stream.of(new Restoration.Former(
-                                source.name(), source.number(), secret, signedLanes, rejectedTo)))
+                                source.name(), source.number(), secret, signedLanes, rejectedTo, forwardsAnyKey())))
                 .toList();
+    }
+
+    /// A version that had yet to begin counts too, since a lane may have read that far. In doubt a reject is repeated.
+    private boolean forwardsAnyKey() {
+        return saved.upgrades().stream().mapToInt(JobVersion::rules).reduce(format, Math::max) >= Rules.SIXTH;
     }
 
     /// Refuses a savepoint of release 0.5.0 that may name records which were lost, and whose offsets others will get.

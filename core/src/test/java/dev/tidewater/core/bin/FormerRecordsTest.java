@@ -16,11 +16,14 @@ import dev.tidewater.core.wire.Signer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.tidewater.core.model.KeyHash;
 
 /// The former job had two partitions and four lanes, and had rejected what it could up to offset 10.
 class FormerRecordsTest {
     private static final Restoration.Former FORMER =
-            new Restoration.Former("in", 0, "former", 0, List.of(10L, 10L, 0L, 0L));
+            new Restoration.Former("in", 0, "former", 0, List.of(10L, 10L, 0L, 0L), false);
     private static final Slice TEXT = Slice.of("text".getBytes(UTF_8));
 
     private record Copy(long offset, long timestampMs, Slice key, Slice value, Slice origin) implements LogRecord {
@@ -39,6 +42,17 @@ class FormerRecordsTest {
     void aLanePassesOverWhatTheFormerJobHasRejected() {
         assertThat(isPassedOver(1, 9)).isTrue();
         assertThat(isPassedOver(1, 10)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andAMisplacedKeyThatCannotBeReadUnlessThatJobForwardedIt(boolean forwardsAnyKey) {
+        byte[] key = {-1};
+        int misplaced = 1 - (KeyHash.of(key, 0, key.length) & 1);
+        var former = new Restoration.Former("in", 0, "former", 0, List.of(10L, 10L), forwardsAnyKey);
+        var records = new FormerRecords(Annexed.layout(2, 4, former), new LaneId(0, misplaced));
+
+        assertThat(records.contains(new OneBin.Event(9, 1, Slice.of(key), TEXT))).isEqualTo(!forwardsAnyKey);
     }
 
     @Test

@@ -37,7 +37,7 @@ class ReuseTest {
         List<String> none = List.of();
         var inheritance = new Restoration.Inheritance(
                 Map.of(),
-                List.of(new Restoration.Former("in", 0, "former", 0, List.of(end, 10L))),
+                List.of(new Restoration.Former("in", 0, "former", 0, List.of(end, 10L), true)),
                 List.of(new Restoration.Copied("in", List.of(Map.of(0, end - 1, 1, 9L)))),
                 Map.of(),
                 null,
