@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 /// It stands in for one key's context, since no job of this release makes a change without a place.
 class LatestRowsTest implements Context<String, String> {
     private final LatestRows<String, String, String, String> join = new LatestRows<>(
-            new LookingUp<>(new ValueState<>("row", Codecs.strings()), (_, row) -> String.valueOf(row), false), _ -> false);
+            new LookingUp<>(new ValueState<>("row", Codecs.strings()), (_, row) -> String.valueOf(row), false),
+            _ -> false);
     private final Map<Object, Object> cells = new HashMap<>();
     private final NavigableMap<Long, Long> timers = new TreeMap<>();
     private final List<String> found = new ArrayList<>();

@@ -412,7 +412,8 @@ final class ResizeLossScene implements AutoCloseable {
                 .containsExactlyInAnyOrderElementsOf(later);
         assertThat(first.brokers().partitions(sink).stream()
                         .flatMap(partition -> partition.records().stream()
-                                .filter(record -> standing.of(partition.name(), record.offset()) == Standing.Verdict.STANDS))
+                                .filter(record ->
+                                        standing.of(partition.name(), record.offset()) == Standing.Verdict.STANDS))
                         .map(Stored::payload)
                         .filter(answer -> !isQuestion(answer))
                         .map(workload::inputOf)

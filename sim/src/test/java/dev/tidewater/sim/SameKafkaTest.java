@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidewater.api.Partitioning;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.savepoint.Allowances;
 import dev.tidewater.core.savepoint.SavepointRun;
 import dev.tidewater.sim.cluster.Node;
@@ -17,7 +18,6 @@ import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.world.Scheduler;
 import dev.tidewater.state.savepoint.Savepoint;
 import dev.tidewater.state.store.CheckpointStore;
-import dev.tidewater.core.model.Formats;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -162,13 +162,15 @@ class SameKafkaTest {
     @ParameterizedTest
     @ValueSource(ints = {Formats.FIFTH, Formats.NEWEST})
     void aMisplacedKeyThatCannotBeReadIsRejectedOnce(int format) throws IOException {
-        try (Shop shop = new Shop(2, Shop.graphOf(flow -> flow.source("in", TEXT, TEXT, Partitioning.ANY)), format, Map.of())) {
+        try (Shop shop =
+                new Shop(2, Shop.graphOf(flow -> flow.source("in", TEXT, TEXT, Partitioning.ANY)), format, Map.of())) {
             List<String> sent = new ArrayList<>();
             shop.ask(true);
             while (!shop.run().state().isOver()) {
                 for (var partition : shop.kafka().brokers().partitions("in")) {
                     sent.add("unreadable" + sent.size());
-                    partition.produce(new Stored.Payload(new byte[] {-1}, sent.getLast().getBytes(UTF_8), Map.of()));
+                    partition.produce(
+                            new Stored.Payload(new byte[] {-1}, sent.getLast().getBytes(UTF_8), Map.of()));
                 }
                 shop.scheduler.runFor(5 * Scheduler.MS);
             }

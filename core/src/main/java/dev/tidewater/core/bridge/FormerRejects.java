@@ -45,7 +45,8 @@ public final class FormerRejects {
         }
         return Copies.isUnfit(record, Graph.MAX_RECORD_BYTES)
                 || Leftovers.kindOf(record, stage.partition(index), lanes).mayBeForward()
-                || (!former.forwardsAnyKey() && (record.keyHash() & Integer.MAX_VALUE) % lanes != index
+                || (!former.forwardsAnyKey()
+                        && (record.keyHash() & Integer.MAX_VALUE) % lanes != index
                         && !decodes(record.key().toArray()));
     }
 

@@ -103,8 +103,14 @@ public record Restoration(
     /// @param signedLanes see [dev.tidewater.core.wire.Signer]
     /// @param rejectedTo for each of its lanes, the offset up to which it has sent the rejects that need no
     ///     waiting. It is empty if those went to another topic than this job's do.
-    /// @param forwardsAnyKey whether a misplaced record with an unreadable key had to wait too, to be rejected at home
-    public record Former(String topic, int stage, String secret, int signedLanes, List<Long> rejectedTo, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean forwardsAnyKey) {}
+    /// @param forwardsAnyKey whether it left a misplaced record with an unreadable key to its home lane
+    public record Former(
+            String topic,
+            int stage,
+            String secret,
+            int signedLanes,
+            List<Long> rejectedTo,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean forwardsAnyKey) {}
 
     /// What the savepoint of an earlier job covers of a bridged topic.
     ///

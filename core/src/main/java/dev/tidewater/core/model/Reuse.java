@@ -90,7 +90,12 @@ public record Reuse(List<From> losses) {
 
     private Restoration.Former cut(Restoration.Former old) {
         return new Restoration.Former(
-                old.topic(), old.stage(), old.secret(), old.signedLanes(), changed(old.rejectedTo(), this::cut), old.forwardsAnyKey());
+                old.topic(),
+                old.stage(),
+                old.secret(),
+                old.signedLanes(),
+                changed(old.rejectedTo(), this::cut),
+                old.forwardsAnyKey());
     }
 
     private Restoration.Copied cut(Restoration.Copied old) {

@@ -2,6 +2,8 @@ package dev.tidewater.core.savepoint;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tidewater.api.graph.Rules;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
 import dev.tidewater.core.model.Reuse;
@@ -18,14 +20,12 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import dev.tidewater.api.graph.Rules;
-import dev.tidewater.core.model.JobVersion;
+
 /// Where a job goes on in the topics that it takes over from the job of a savepoint.
 ///
 /// @param earlier what that job had taken over itself
 /// @param secret that job's, as are `signedLanes` and `format`
 /// @param shared the topics of that job which are still the very same, so that its offsets hold in them
-
 public record Succession(
         SavedJob saved,
         Function<Share, List<BinCounts>> counts,

@@ -7,6 +7,7 @@ import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Headers;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Restoration;
 import dev.tidewater.core.resize.Annexed;
@@ -18,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import dev.tidewater.core.model.KeyHash;
 
 /// The former job had two partitions and four lanes, and had rejected what it could up to offset 10.
 class FormerRecordsTest {
@@ -52,7 +52,8 @@ class FormerRecordsTest {
         var former = new Restoration.Former("in", 0, "former", 0, List.of(10L, 10L), forwardsAnyKey);
         var records = new FormerRecords(Annexed.layout(2, 4, former), new LaneId(0, misplaced));
 
-        assertThat(records.contains(new OneBin.Event(9, 1, Slice.of(key), TEXT))).isEqualTo(!forwardsAnyKey);
+        assertThat(records.contains(new OneBin.Event(9, 1, Slice.of(key), TEXT)))
+                .isEqualTo(!forwardsAnyKey);
     }
 
     @Test

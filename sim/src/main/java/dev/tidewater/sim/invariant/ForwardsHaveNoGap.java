@@ -140,7 +140,8 @@ public final class ForwardsHaveNoGap implements Invariant {
     /// A keyed table's change has its place instead of its headers.
     private boolean isTrueEnvelope(Envelope copied, Origin origin) {
         Envelope original = originalOf(origin).envelope(false);
-        boolean isTable = layout.graph().rootOfStage(origin.lane().stage()) instanceof Node.Source source && source.bridging().isTable();
+        boolean isTable = layout.graph().rootOfStage(origin.lane().stage()) instanceof Node.Source source
+                && source.bridging().isTable();
         ChangePlace place = isTable ? ChangePlace.in(copied) : null;
         return place == null
                 ? copied.equals(Envelope.NONE) || copied.equals(original)

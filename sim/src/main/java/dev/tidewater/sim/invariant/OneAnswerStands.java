@@ -103,7 +103,8 @@ public final class OneAnswerStands implements Invariant {
                 && brokers.partition(sink).recordsFrom(record.offset()).stream()
                         .filter(later -> keyOf(sink, later).equals(keyOf(sink, record)))
                         .dropWhile(later -> Standing.positionOf(later).ordinal() >= ordinal)
-                        .anyMatch(later -> Arrays.equals(later.payload().value(), record.payload().value()));
+                        .anyMatch(later -> Arrays.equals(
+                                later.payload().value(), record.payload().value()));
     }
 
     private boolean isListed(Partition sink, long offset, Function<Outcome, List<Outcome.Sent>> list) {

@@ -188,7 +188,14 @@ public final class Savepoint {
         };
         return former == null
                 ? new Succession(job(), counts, Restoration.Inheritance.NONE, "", 0, 0, Set.of())
-                : new Succession(job(), counts, former.inheritance(), former.secret(), former.signedLanes(), former.format(), shared);
+                : new Succession(
+                        job(),
+                        counts,
+                        former.inheritance(),
+                        former.secret(),
+                        former.signedLanes(),
+                        former.format(),
+                        shared);
     }
 
     /// A jar or a recipe, by its name in [SavepointManifest#code].

@@ -5,12 +5,12 @@ import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
-import dev.tidewater.core.logbook.Outcome;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 

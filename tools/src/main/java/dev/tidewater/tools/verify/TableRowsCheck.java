@@ -155,11 +155,13 @@ final class TableRowsCheck implements AutoCloseable {
             part.unseen.addAll(part.records.poll(Patience.POLL));
             patience.demand(part.records.position(), part.partition);
         }
-        var records = part.unseen.stream().takeWhile(record -> record.offset() < to).toList();
+        var records =
+                part.unseen.stream().takeWhile(record -> record.offset() < to).toList();
         isWhole &= records.size() >= to - part.position;
         records.stream()
                 .filter(record -> record.key() != null)
-                .forEach(record -> ahead.computeIfAbsent(keyOf(record.key()), _ -> new ArrayList<>()).add(Change.of(record)));
+                .forEach(record -> ahead.computeIfAbsent(keyOf(record.key()), _ -> new ArrayList<>())
+                        .add(Change.of(record)));
     }
 
     /// Whether the newest progress shows only plain reading of records that the topic still reaches. A remark stays.
@@ -218,7 +220,8 @@ final class TableRowsCheck implements AutoCloseable {
         }
         long wrong = Stream.of(rows.keySet(), found.keySet(), changes.keySet())
                 .flatMap(Set::stream)
-                .filter(key -> ahead.getOrDefault(key, List.of()).stream().noneMatch(change -> Objects.equals(change.value, found.get(key))))
+                .filter(key -> ahead.getOrDefault(key, List.of()).stream()
+                        .noneMatch(change -> Objects.equals(change.value, found.get(key))))
                 .filter(key -> changes.containsKey(key)
                         ? !mayWin(requireNonNull(changes.get(key)).values(), found.get(key))
                         : !Objects.equals(rows.get(key), found.get(key)))

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.graph.ChangePlace;
+import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
@@ -17,10 +19,8 @@ import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.core.wire.Signer;
 import java.nio.file.Path;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.stream.Stream;
-import dev.tidewater.api.graph.ChangePlace;
-import dev.tidewater.api.graph.Envelope;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -184,7 +184,11 @@ class BridgeCheckTest {
                 .write(origin, new Signer(layout.spec()), HOME, text, text);
         logs.appender(from, stampMs).append(text, text);
         logs.appender(layout.stage(0).partition(0), COPIED_MS)
-                .append(text, text, Stream.concat(Stream.of(new Header(Origin.HEADER, new Slice().set(origin))), Stream.of(more)).toArray(Header[]::new));
+                .append(
+                        text,
+                        text,
+                        Stream.concat(Stream.of(new Header(Origin.HEADER, new Slice().set(origin))), Stream.of(more))
+                                .toArray(Header[]::new));
         emit(text.toArray(), Math.max(laneMs, timeMs));
     }
 
