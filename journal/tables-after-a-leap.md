@@ -15,4 +15,4 @@ A keyed table has no such log. Its bridge gets the ends of its partitions at the
 The leap's end is the first right timestamp after it, or the last one that stays if that is later. Of several lanes the earliest counts.
 A leap is short if some lane's timestamps run through the present with no step of about the leap's size. Where every lane was silent for that long, nothing shows it. The updates from the last 10 s before the end are then brought back anyway, which covers the default delay.
 
-An acceptance with no `reach` keeps the earlier rule, so a table log from 0.5.0 adds up as it did. That includes an `accept-loss` which finishes a `set-time-back`.
+An acceptance with no `reach` keeps the earlier rule, so a table log from 0.5.0 adds up as it did. The leap's size is recorded with the command's losses, so an `accept-loss` that finishes it has a `reach` too.

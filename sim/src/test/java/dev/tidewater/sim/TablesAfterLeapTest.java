@@ -1,5 +1,10 @@
 package dev.tidewater.sim;
 
+import java.util.TreeSet;
+import java.util.NavigableSet;
+import static dev.tidewater.sim.world.Scheduler.MS;
+import dev.tidewater.core.coordinator.losses.Recovery;
+import dev.tidewater.core.coordinator.Coordinator;
 import static dev.tidewater.sim.world.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -60,19 +65,15 @@ class TablesAfterLeapTest {
 
     private World world;
     private int second;
+    private boolean isQuiet;
+    private final NavigableSet<Integer> changed = new TreeSet<>();
     private final List<Integer> sent = new ArrayList<>();
 
     /// The present catches up with a leap of 45 s, and just fails to with one of 61 s.
     @ParameterizedTest
-    @CsvSource({
-        "45, 50, 1, 5, false",
-        "45, 50, 1, 30, true",
-        "61, 50, 1, 5, false",
-        "45, 50, 27, 5, false",
-        "86400, 50, 27, 5, true"
-    })
+    @CsvSource({"45, 50, 1, 5, false, false", "45, 50, 1, 30, true, false", "61, 50, 1, 5, false, false", "45, 50, 27, 5, false, false", "45, 50, 1, 5, false, true", "86400, 50, 27, 5, false, true"})
     void theLeapsInputFindsItsChangesAndOtherInputTheRowsOfItsTime(
-            int leap, int lasts, int inputEvery, int delay, boolean isStampedByBroker) {
+            int leap, int lasts, int inputEvery, int delay, boolean isStampedByBroker, boolean isCutShort) {
         JobSpec spec =
                 new JobSpec(1, 4, 1, 2, "secret", Map.of("keyed", List.of(0L))).loading(Map.of("keyed", List.of(0L)));
         Layout layout = new Layout(Flow.graphOf(new Looking("job", delay), Map.of()), spec);
@@ -87,10 +88,27 @@ class TablesAfterLeapTest {
         run(lasts, inputEvery);
         world.scheduler().stepWallClocks(-leap * 1_000L);
         send("in", second);
+        isQuiet = isCutShort && leap < 100; // A later change would hide a stale row.
         run(MENDED_FOR, Integer.MAX_VALUE);
         int command = second;
         var accepted =
                 requireNonNull(cluster.leader()).setTimeBack(world.scheduler().wallMs(), firstAhead(), Set.of());
+        if (isCutShort) {
+            Coordinator first = requireNonNull(cluster.leader());
+            while (first.losses().isEmpty()) {
+                world.scheduler().runFor(MS);
+            }
+            world.scheduler().runFor(20 * MS);
+            cluster.leaders().getFirst().kill();
+            world.scheduler().runFor(SECOND - Math.floorMod(world.scheduler().nowNs(), SECOND));
+            second++;
+            run(10, Integer.MAX_VALUE);
+            command = second;
+            accepted = requireNonNull(cluster.leader()).acceptLosses(Recovery.GO_BACK);
+        }
+        int lastChange = leap > 100 ? LEAP_FROM + lasts : command + 1;
+        int done = command;
+        isQuiet = false;
         run(2 * delay + 20, 1);
         world.scheduler().runFor(10 * SECOND);
 
@@ -104,11 +122,11 @@ class TablesAfterLeapTest {
                 if (input < LEAP_FROM) {
                     standing.isEqualTo(answers.getFirst());
                 } else if (input <= LEAP_FROM + lasts) {
-                    standing.isGreaterThanOrEqualTo(input - lag);
-                } else if (input > command + lag) {
-                    standing.isBetween(input - lag - 1, input - lag);
+                    standing.isBetween(input - lag, lastChange);
+                } else if (input > done + lag) {
+                    standing.isBetween(requireNonNull(changed.floor(input - lag - 1)), input - lag);
                 } else {
-                    standing.isBetween(input - lag - 1, Math.max(command, input - lag));
+                    standing.isBetween(requireNonNull(changed.floor(input - lag - 1)), Math.max(done, input - lag));
                 }
             });
         });
@@ -117,8 +135,11 @@ class TablesAfterLeapTest {
 
     private void run(int seconds, int inputEvery) {
         for (int until = second + seconds; second < until; second++) {
-            send("shared", second);
-            send("keyed", second);
+            if (!isQuiet) {
+                send("shared", second);
+                send("keyed", second);
+                changed.add(second);
+            }
             if (second % inputEvery == 0) {
                 send("in", second);
             }

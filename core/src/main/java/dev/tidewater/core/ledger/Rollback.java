@@ -65,12 +65,13 @@ public record Rollback(
     /// What a keyed table's bridge has to know of a leap.
     ///
     /// @param changesMs the stamp by which the leap's changes count
-    /// @param afterMs a change with a later stamp is from the leap, if it lies before its partition's end
+    /// @param afterMs a change with a later stamp, up to `throughMs`, is from the leap if it lies before its
+    ///     partition's end
     /// @param ends where the table's partitions ended when time was set back
-    public record Jump(long changesMs, long afterMs, List<Long> ends) {
+    public record Jump(long changesMs, long afterMs, long throughMs, List<Long> ends) {
         /// The stamp by which a change counts.
         public long unleaptMs(int partition, long offset, long stampMs) {
-            return stampMs > afterMs && partition < ends.size() && offset < ends.get(partition) ? changesMs : stampMs;
+            return stampMs > afterMs && stampMs <= throughMs && partition < ends.size() && offset < ends.get(partition) ? changesMs : stampMs;
         }
     }
 

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 ///     format 6.
 /// @param holes null unless it is an accepted loss. Every hole in the partition that lies within one of these ranges
 ///     is then no news. Release 0.5.0 and earlier ones recorded none.
+/// @param reachedMs with a ceiling, the time of the lane that was furthest ahead. Those releases recorded none either.
 public record Sighting(
         Partition partition,
         Landmark landmark,
@@ -24,34 +25,35 @@ public record Sighting(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BinSet diverged,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long ceilingMs,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean added,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Offsets> holes) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<Offsets> holes,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long reachedMs) {
     public Sighting(Partition partition, Landmark landmark) {
-        this(partition, landmark, false, null, null, false, null);
+        this(partition, landmark, false, null, null, false, null, null);
     }
 
     /// Of a sink whose records before this offset are gone.
     public static Sighting expiredBefore(Partition sink, long start) {
-        return new Sighting(sink, Landmark.reached(start - 1), true, null, null, false, null);
+        return new Sighting(sink, Landmark.reached(start - 1), true, null, null, false, null, null);
     }
 
     /// Of a lane's input, for bins that can go on only from their checkpoints, which are at this offset or later.
     public static Sighting divergedFrom(Partition input, long offset, BinSet bins) {
-        return new Sighting(input, Landmark.reached(offset), false, bins, null, false, null);
+        return new Sighting(input, Landmark.reached(offset), false, bins, null, false, null, null);
     }
 
     /// Of a lane's input, whose stamps from this offset on have taken all of its bins past the present time.
-    public static Sighting leaptFrom(Partition input, long offset, BinSet bins, long presentMs) {
-        return new Sighting(input, Landmark.reached(offset), false, bins, presentMs, false, null);
+    public static Sighting leaptFrom(Partition input, long offset, BinSet bins, long presentMs, long reachedMs) {
+        return new Sighting(input, Landmark.reached(offset), false, bins, presentMs, false, null, reachedMs);
     }
 
     /// Of a source's first partition for which the job has no lane.
     public static Sighting added(Partition first) {
-        return new Sighting(first, Landmark.reached(0), false, null, null, true, null);
+        return new Sighting(first, Landmark.reached(0), false, null, null, true, null, null);
     }
 
     /// The same, with these [#holes].
     public Sighting covering(List<Offsets> ranges) {
-        return new Sighting(partition, landmark, expired, diverged, ceilingMs, added, ranges);
+        return new Sighting(partition, landmark, expired, diverged, ceilingMs, added, ranges, reachedMs);
     }
 
     /// Whether the landmark itself was found missing.

@@ -88,7 +88,7 @@ class LossCheckTest {
     @Test
     @KnownBug(id = "B-15", failsWith = "was set back")
     void aJobWhoseTimeWasSetBackIsJudged() {
-        var leap = new Logbook.Found(0, 0, Sighting.leaptFrom(new Partition("in", 0), 1, BinSet.of(0), 1_000));
+        var leap = new Logbook.Found(0, 0, Sighting.leaptFrom(new Partition("in", 0), 1, BinSet.of(0), 1_000, 9_000));
         LossCheck past = new LossCheck(
                 List.of(), List.of(new Logbook.Accepted(1, 0, List.of(leap))), Long.MAX_VALUE, Compaction.ANYWHERE);
 

@@ -1,5 +1,7 @@
 package dev.tidewater.core.coordinator.losses;
 
+import static java.util.Objects.requireNonNullElse;
+import dev.tidewater.core.log.AgreedClock;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.ledger.Rollback;
@@ -18,8 +20,9 @@ import java.util.stream.IntStream;
 ///
 /// @param keptMs the latest stamp that stays
 /// @param endMs the earliest time at which input from the leap counts, unless its stamp stays
+/// @param furthestMs the latest time that any lane had reached
 /// @param isShort whether the clock ran through the present, so that the leap's first stamps stay
-record LeapTrace(long presentMs, long keptMs, long endMs, boolean isShort) {
+record LeapTrace(long keptMs, long endMs, long furthestMs, boolean isShort) {
     /// It covers a keyed table's delay, and the rounding of a shared one's times.
     private static final long MARGIN_MS = 2_000;
 
@@ -29,9 +32,9 @@ record LeapTrace(long presentMs, long keptMs, long endMs, boolean isShort) {
                 .filter(leap -> leap.landmark().offset() < remains.end(leap.partition()))
                 .map(leap -> inLane(leap, remains))
                 .reduce((one, other) -> new LeapTrace(
-                        Math.max(one.presentMs, other.presentMs),
                         Math.max(one.keptMs, other.keptMs),
                         Math.min(one.endMs, other.endMs),
+                        Math.max(one.furthestMs, other.furthestMs),
                         one.isShort || other.isShort));
     }
 
@@ -55,10 +58,10 @@ record LeapTrace(long presentMs, long keptMs, long endMs, boolean isShort) {
 
         long mended = firstOf(known + 1, end, offset -> stampMs.applyAsLong(offset) < firstMs);
         long mendedMs = mended < end ? Math.min(stampMs.applyAsLong(mended), presentMs) : presentMs;
-        long leastLeapMs = stampMs.applyAsLong(mended - 1) - mendedMs;
+        long furthestMs = requireNonNullElse(leap.reachedMs(), stampMs.applyAsLong(mended - 1));
         // The step into a leap is as large as the one out of it.
-        boolean isShort = firstMs - keptMs < leastLeapMs / 2;
-        return new LeapTrace(presentMs, keptMs, Math.max(keptMs, mendedMs), isShort);
+        boolean isShort = firstMs - keptMs < (furthestMs - mendedMs) / 2;
+        return new LeapTrace(keptMs, Math.max(keptMs, mendedMs), furthestMs, isShort);
     }
 
     /// Finds by halving where the offsets that pass a test begin, or else gives `to`.
@@ -81,15 +84,18 @@ record LeapTrace(long presentMs, long keptMs, long endMs, boolean isShort) {
         return timeMs <= endMs - MARGIN_MS;
     }
 
-    SetBack.Reach reachTo(long reachedMs) {
-        return new SetBack.Reach(endMs, reachedMs, isShort);
+    SetBack.Reach reach() {
+        return new SetBack.Reach(endMs, furthestMs, isShort);
     }
 
-    Rollback.Jump jumpOf(Stage table, long delayMs, Remains remains) {
+    /// The `nowMs` may be long after the command, if that was cut short.
+    Rollback.Jump jumpOf(Stage table, long delayMs, long nowMs, Remains remains) {
         long changesMs = keptMs > 0 ? Math.min(keptMs + 1, endMs - delayMs) : endMs - delayMs;
         List<Long> ends = IntStream.range(0, remains.partitions(table.topic()))
                 .mapToObj(index -> remains.end(table.partition(index)))
                 .toList();
-        return new Rollback.Jump(changesMs, isShort ? changesMs : presentMs + Log.SKEW_MS, ends);
+        return isShort
+                ? new Rollback.Jump(changesMs, changesMs, furthestMs + AgreedClock.TOLERANCE_MS, ends)
+                : new Rollback.Jump(changesMs, nowMs + Log.SKEW_MS, Long.MAX_VALUE, ends);
     }
 }

@@ -34,6 +34,7 @@ public final class Leaps {
             Map<LaneId, Long> firstAhead,
             Set<String> givenUp) {
         Predicate<LaneId> isAhead = lane -> aheadMs.applyAsLong(lane) > AgreedClock.TOLERANCE_MS;
+        long reachedMs = presentMs + lanes.stream().map(Lane::id).mapToLong(aheadMs).max().orElse(0);
         List<Sighting> leaps = new ArrayList<>();
         for (Lane lane : lanes) {
             Stage stage = context.layout().stage(lane.id().stage());
@@ -44,14 +45,14 @@ public final class Leaps {
                         stage.partition(lane.id().index()),
                         offset,
                         lane.ledger().all(),
-                        presentMs));
+                        presentMs,
+                        reachedMs));
             }
         }
         if (leaps.isEmpty() || lanes.stream().map(Lane::id).noneMatch(isAhead)) {
             throw new RefusedException(RefusedException.Kind.INVALID, "no lane's time is ahead of the clocks");
         }
-        long furthestMs = lanes.stream().map(Lane::id).mapToLong(aheadMs).max().orElseThrow();
-        return new Recovery.SetBack(leaps, presentMs + furthestMs, givenUp);
+        return new Recovery.SetBack(leaps, reachedMs, givenUp);
     }
 
     /// Future stamps before a checkpoint that is not ahead have been overruled, or set back already.

@@ -214,7 +214,7 @@ final class Resumption {
             Bridging bridging = Bridging.of(damage.layout().graph(), stage.topic());
             return bridging.isTable()
                     ? LeapTrace.find(damage, remains)
-                            .map(trace -> trace.jumpOf(stage, bridging.delayMs(), remains))
+                            .map(trace -> trace.jumpOf(stage, bridging.delayMs(), presentMs, remains))
                             .map(jump -> new Rollback.Ceiling(presentMs, 0, null, jump))
                             .orElse(null)
                     : null;
@@ -236,14 +236,10 @@ final class Resumption {
                         presentMs + Log.SKEW_MS, Math.min(last.beforeOffset(), remains.end(input)), kept, null);
     }
 
-    /// Null unless this is the command that sets time back, and every node can go by it.
+    /// Null unless time is set back, and every node can go by it.
     private SetBack.@Nullable Reach reach() {
-        return recovery instanceof Recovery.SetBack word
-                        && starts.stream()
-                                .allMatch(start -> start.lane().ledger().format() >= Formats.SIXTH)
-                ? LeapTrace.find(damage, remains)
-                        .map(trace -> trace.reachTo(word.reachedMs()))
-                        .orElse(null)
+        return starts.stream().allMatch(start -> start.lane().ledger().format() >= Formats.SIXTH)
+                ? LeapTrace.find(damage, remains).map(LeapTrace::reach).orElse(null)
                 : null;
     }
 
