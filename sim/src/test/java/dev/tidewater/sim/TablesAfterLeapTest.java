@@ -1,10 +1,6 @@
 package dev.tidewater.sim;
 
-import java.util.TreeSet;
-import java.util.NavigableSet;
 import static dev.tidewater.sim.world.Scheduler.MS;
-import dev.tidewater.core.coordinator.losses.Recovery;
-import dev.tidewater.core.coordinator.Coordinator;
 import static dev.tidewater.sim.world.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -16,6 +12,8 @@ import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Params;
 import dev.tidewater.api.TableTime;
+import dev.tidewater.core.coordinator.Coordinator;
+import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.JobSpec;
@@ -35,8 +33,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,7 +71,14 @@ class TablesAfterLeapTest {
 
     /// The present catches up with a leap of 45 s, and just fails to with one of 61 s.
     @ParameterizedTest
-    @CsvSource({"45, 50, 1, 5, false, false", "45, 50, 1, 30, true, false", "61, 50, 1, 5, false, false", "45, 50, 27, 5, false, false", "45, 50, 1, 5, false, true", "86400, 50, 27, 5, false, true"})
+    @CsvSource({
+        "45, 50, 1, 5, false, false",
+        "45, 50, 1, 30, true, false",
+        "61, 50, 1, 5, false, false",
+        "45, 50, 27, 5, false, false",
+        "45, 50, 1, 5, false, true",
+        "86400, 50, 27, 5, false, true"
+    })
     void theLeapsInputFindsItsChangesAndOtherInputTheRowsOfItsTime(
             int leap, int lasts, int inputEvery, int delay, boolean isStampedByBroker, boolean isCutShort) {
         JobSpec spec =

@@ -71,7 +71,9 @@ public record Rollback(
     public record Jump(long changesMs, long afterMs, long throughMs, List<Long> ends) {
         /// The stamp by which a change counts.
         public long unleaptMs(int partition, long offset, long stampMs) {
-            return stampMs > afterMs && stampMs <= throughMs && partition < ends.size() && offset < ends.get(partition) ? changesMs : stampMs;
+            return stampMs > afterMs && stampMs <= throughMs && partition < ends.size() && offset < ends.get(partition)
+                    ? changesMs
+                    : stampMs;
         }
     }
 

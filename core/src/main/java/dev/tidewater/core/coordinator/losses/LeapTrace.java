@@ -1,10 +1,10 @@
 package dev.tidewater.core.coordinator.losses;
 
-import static java.util.Objects.requireNonNullElse;
-import dev.tidewater.core.log.AgreedClock;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.tidewater.core.ledger.Rollback;
+import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;

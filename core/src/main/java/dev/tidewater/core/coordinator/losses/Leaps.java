@@ -34,7 +34,8 @@ public final class Leaps {
             Map<LaneId, Long> firstAhead,
             Set<String> givenUp) {
         Predicate<LaneId> isAhead = lane -> aheadMs.applyAsLong(lane) > AgreedClock.TOLERANCE_MS;
-        long reachedMs = presentMs + lanes.stream().map(Lane::id).mapToLong(aheadMs).max().orElse(0);
+        long reachedMs = presentMs
+                + lanes.stream().map(Lane::id).mapToLong(aheadMs).max().orElse(0);
         List<Sighting> leaps = new ArrayList<>();
         for (Lane lane : lanes) {
             Stage stage = context.layout().stage(lane.id().stage());
