@@ -18,6 +18,9 @@ public record CompactionHold(CheckpointStore store, Duration least, BiConsumer<S
 
     private record Held(long sinceMs, long formerLagMs) {}
 
+    /// The last lag that was seen, and how far Kafka may have compacted under shorter ones.
+    private record Past(long lagMs, long compactedToMs) {}
+
     /// Returns the time after which Kafka has compacted none of the sink's records. It blocks.
     ///
     /// @param lag the one that the sink has
@@ -35,7 +38,27 @@ public record CompactionHold(CheckpointStore store, Duration least, BiConsumer<S
             setLag.accept(sink, wanted);
             LOG.info("The min.compaction.lag.ms of {} was {}, and is now {}", sink, lag.toMillis(), wanted.toMillis());
         }
-        return held.sinceMs() - held.formerLagMs();
+        try {
+            return Math.max(held.sinceMs() - held.formerLagMs(), compactedBefore(sink, held, nowMs));
+        } catch (IOException e) {
+            LOG.warn("All of {} counts as compacted until the store tells its former lags: {}", sink, e.toString());
+            return nowMs;
+        }
+    }
+
+    /// A shorter lag may have held until just now. The result never lies ahead, even after time has been set back.
+    private long compactedBefore(String sink, Held held, long nowMs) throws IOException {
+        String file = "lag-" + sink + ".1";
+        Past past = PackedJson.find(store, FOLDER, file, Past.class).orElse(null);
+        long toMs = past == null ? Long.MIN_VALUE : Math.min(past.compactedToMs(), nowMs);
+        if (past != null && past.lagMs() < held.formerLagMs()) {
+            toMs = Math.max(toMs, held.sinceMs() - past.lagMs());
+        }
+        Past present = new Past(held.formerLagMs(), toMs);
+        if (!present.equals(past)) {
+            PackedJson.put(store, FOLDER, file, present);
+        }
+        return toMs;
     }
 
     public static boolean isOn(Duration lag) {

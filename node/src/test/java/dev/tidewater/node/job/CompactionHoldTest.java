@@ -32,6 +32,19 @@ class CompactionHoldTest {
         assertThat(lag).hasMillis(10);
     }
 
+    @Test
+    void whatKafkaHasCompactedBeforeARaiseStaysCompacted() throws IOException {
+        lag = Duration.ofMillis(4);
+        assertThat(heed(false, 1_000)).isEqualTo(996);
+        assertThat(heed(false, 1_000)).isEqualTo(996);
+        assertThat(heed(true, 1_002)).isEqualTo(996);
+        assertThat(heed(false, 1_003)).isEqualTo(996);
+        assertThat(heed(false, 2_000)).isEqualTo(1_990);
+
+        lag = Duration.ofMillis(500);
+        assertThat(heed(false, 2_100)).as("after an operator's raise").isEqualTo(2_090);
+    }
+
     /// As a new leader does it.
     private long heed(boolean isNeeded, long nowMs) throws IOException {
         return new CompactionHold(
