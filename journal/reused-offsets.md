@@ -23,4 +23,4 @@ Two uses of `Migration.ends` are not cut. `SizeLimit` keeps the older limit at r
 - **Have a restored job go on raising its origins,** as a resized one does. Every reader of savepoints would have to know of raised offsets.
 - **Cut the spec once, where a ferry or a lane learns of its losses.** We chose this. It adds nothing to an event's path, and the code that uses the offsets is unchanged.
 
-A savepoint that 0.5.0 took after such a loss has no trace of it, so a restore that replaces its job asks the ledgers, and refuses it.
+A savepoint that 0.5.0 took after such a loss has no trace of it, so a restore asks its job's ledgers, and refuses it.

@@ -57,7 +57,7 @@ class ReusedOffsetsTest {
                     shop.awaitSavepoint().succession(shop.kafka().layout().spec(), Set.of("in"));
             Reuse loss = new Reuse(List.of(new Reuse.From(0, 0)));
 
-            succession.demandLossesKnown(Map::of);
+            succession.demandLossesKnown(() -> Map.of("in", new Reuse(List.of(new Reuse.From(0, 1)))));
             assertThatThrownBy(() -> succession.demandLossesKnown(() -> Map.of("in", loss)))
                     .hasMessageContaining("after a loss in in");
         }

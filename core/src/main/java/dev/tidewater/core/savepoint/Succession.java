@@ -121,17 +121,22 @@ public record Succession(
     ///
     /// @param ofLedgers gives what [SaveOrder#reused] would have been
     public void demandLossesKnown(Supplier<Map<String, Reuse>> ofLedgers) {
-        List<String> topics = saved.stages().stream()
-                .filter(stage -> stage.reuse() == null && !copiedBy(stage).isEmpty())
-                .map(SavedStage::name)
+        List<Restoration.Copied> doubted = saved.stages().stream()
+                .filter(stage -> stage.reuse() == null && shared.contains(stage.name()))
+                .flatMap(stage -> copiedBy(stage).stream())
                 .toList();
-        Map<String, Reuse> reused = topics.isEmpty() ? Map.of() : ofLedgers.get();
-        topics.stream().filter(reused::containsKey).findFirst().ifPresent(topic -> {
-            throw new RestoreRefusedException(
-                    ("The job has kept its state after a loss in %s, which the savepoint of an earlier release does not record, so new records"
-                                    + " could be passed over. Start that job with this release, give `tidewater savepoint --final` again, and restore that.")
-                            .formatted(topic));
-        });
+        Map<String, Reuse> reused = doubted.isEmpty() ? Map.of() : ofLedgers.get();
+        for (Restoration.Copied copied : doubted) {
+            Reuse reuse = reused.getOrDefault(copied.topic(), Reuse.NONE);
+            if (copied.lanes().stream()
+                    .flatMap(lane -> lane.entrySet().stream())
+                    .anyMatch(last -> reuse.cut(last.getKey(), Long.MAX_VALUE) <= last.getValue())) {
+                throw new RestoreRefusedException(
+                        ("The job has kept its state after a loss in %s, which the savepoint does not record, so new records could be"
+                                        + " passed over. Start that job with this release, take the savepoint again, and restore that.")
+                                .formatted(copied.topic()));
+            }
+        }
     }
 
     /// Whether [#copiedBy] has any that an even earlier savepoint covered.

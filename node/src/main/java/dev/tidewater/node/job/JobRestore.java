@@ -10,6 +10,7 @@ import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
+import dev.tidewater.core.model.Reuse;
 import dev.tidewater.core.model.TopicNames;
 import dev.tidewater.core.savepoint.Handover;
 import dev.tidewater.core.savepoint.RestoreRefusedException;
@@ -45,6 +46,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.acl.AclOperation;
 import org.jspecify.annotations.Nullable;
 /// Starts a job from a savepoint. Its record comes last, and alone makes it the successor of any earlier job. So a
 /// restore that was cut short is simply run again, and of two that compete only one counts.
@@ -229,9 +231,7 @@ public final class JobRestore implements AutoCloseable {
         ReplacedJob old = replaced == null ? null : new ReplacedJob(replaced, topics, config.kafka());
         Runnable demandStopped = () -> Optional.ofNullable(old).ifPresent(job -> job.demandStoppedAt(saved, former));
         demandStopped.run();
-        if (old != null) {
-            handover.succession().demandLossesKnown(() -> old.reused(requireNonNull(former)));
-        }
+        handover.succession().demandLossesKnown(() -> reusedIn(handover, topics, config));
         Set<String> dropped =
                 former == null ? request.droppedState() : former.droppedFor(graph, request.droppedState());
         IntFunction<Restoration> start = incarnation -> new Restoration(
@@ -323,6 +323,17 @@ public final class JobRestore implements AutoCloseable {
         return replaced == null
                 ? draft.propose(topics)
                 : replaced.amend(topics, newest -> newest.id().equals(replaced.id()) ? draft : newest);
+    }
+
+    /// What the ledgers of the savepoint's job say of its losses, if they can still be read.
+    private Map<String, Reuse> reusedIn(Handover handover, Topics topics, Config config) {
+        if (former == null) {
+            return Map.of();
+        }
+        String ledger = former.layout().clusterLedger().topic();
+        return handover.succession().shared().contains(ledger) && topics.may(AclOperation.READ, ledger)
+                ? new ReplacedJob(former.job(), topics, config.kafka()).reused(former)
+                : Map.of();
     }
 
     /// The former job's schedule goes on if that job has stopped.
