@@ -14,6 +14,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.AttributeKey;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a connection to close.
 public final class LinkServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LinkServer.class);
+    private static final AttributeKey<String> SHOWN = AttributeKey.valueOf("token");
 
     private final EventLoopGroup thread = Frames.thread();
     /// Each id's channels, oldest first. A Kafka that has been put back gives out ids again, and then both writers
@@ -72,6 +74,17 @@ public final class LinkServer implements AutoCloseable {
             throw new UserError(
                     "Cannot listen on %s (%s). Change 'listen' or 'link-port'.".formatted(address, bound.cause()));
         }
+        thread.scheduleWithFixedDelay(this::closeRevoked, 1, 1, TimeUnit.SECONDS);
+    }
+
+    /// A link lasts no longer than the token that it showed.
+    private void closeRevoked() {
+        String current = token.reveal();
+        writers.values().stream()
+                .flatMap(List::stream)
+                .filter(channel -> !current.equals(channel.attr(SHOWN).get()))
+                .toList()
+                .forEach(Channel::close);
     }
 
     public int port() {
@@ -119,6 +132,7 @@ public final class LinkServer implements AutoCloseable {
                 return;
             }
             writer = hello.writer();
+            channel.attr(SHOWN).set(hello.token());
             layout = hello.job().substring(job.length());
             Frames.send(
                     channel,

@@ -20,6 +20,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,14 +45,14 @@ public final class WriterLink implements Link, AutoCloseable {
     private final Guard guard = Guard.ofThisThread();
 
     private final LinkClient client;
-    private final Hello hello;
+    private final Supplier<Hello> hello;
     private final Runnable wakeup;
     private final List<Peer> peers;
     private volatile @Nullable Leader leader;
     private volatile @Nullable HeartbeatEcho echo;
     private volatile boolean closed;
 
-    WriterLink(LinkClient client, List<InetSocketAddress> coordinators, Hello hello, Runnable wakeup) {
+    WriterLink(LinkClient client, List<InetSocketAddress> coordinators, Supplier<Hello> hello, Runnable wakeup) {
         this.client = client;
         this.hello = hello;
         this.wakeup = wakeup;
@@ -197,7 +198,7 @@ public final class WriterLink implements Link, AutoCloseable {
 
             @Override
             public void channelActive(ChannelHandlerContext context) {
-                Frames.send(context.channel(), Frames.encode(hello));
+                Frames.send(context.channel(), Frames.encode(hello.get()));
             }
 
             /// Messages wait for the coordinator's answer, so that those it has taken in cannot crowd out the others.

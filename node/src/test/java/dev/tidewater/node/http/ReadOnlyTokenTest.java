@@ -6,9 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Token;
 import dev.tidewater.node.local.Ports;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -39,9 +44,37 @@ class ReadOnlyTokenTest {
         }
     }
 
+    @Test
+    void aNewTokenInTheFileRevokesBothFormerOnesWithoutARestart(@TempDir Path dir) throws IOException {
+        Path file = Files.writeString(dir.resolve("token"), TOKEN.reveal());
+        Token filed = Token.of(config.with(Map.of("token-file", file.toString())));
+        try (var _ = start(1, Standing.LEADS, filed);
+                var _ = start(2, Standing.STANDS_BY, filed)) {
+            Config spare = config.with(Map.of("api", url(2)));
+            Request status = Request.get("/api/status");
+            Token next = Token.random();
+            Files.writeString(file, "");
+            assertThat(new ApiClient(spare, TOKEN).call(status).body()).isEqualTo("whole");
+            Files.writeString(file, next.readOnly().reveal());
+            assertThat(new ApiClient(spare, TOKEN).call(status).body()).isEqualTo("whole");
+            Files.writeString(file, next.reveal() + "\n");
+
+            for (Token former : List.of(TOKEN, TOKEN.readOnly())) {
+                assertThatThrownBy(() -> new ApiClient(spare, former).call(status))
+                        .hasMessageContaining("refused the token");
+            }
+            assertThat(new ApiClient(spare, next).call(status).body()).isEqualTo("whole");
+            assertThat(new ApiClient(spare, next.readOnly()).call(status).body()).isEqualTo("part");
+        }
+    }
+
     private ApiServer start(int number, Standing standing) {
+        return start(number, standing, TOKEN);
+    }
+
+    private ApiServer start(int number, Standing standing, Token token) {
         Config own = config.with(Map.of("api-port", Integer.toString(base + number)));
-        return ApiServer.start(own, new ApiHandler("c" + number, own, TOKEN, () -> standing, ROUTES));
+        return ApiServer.start(own, new ApiHandler("c" + number, own, token, () -> standing, ROUTES));
     }
 
     private String url(int number) {

@@ -25,12 +25,14 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
@@ -283,12 +285,38 @@ class LinkTest {
         assertThat(log.toString(StandardCharsets.UTF_8)).contains("not trusted", "Set tls-ca");
     }
 
+    @Test
+    void aLinkEndsWithItsTokenAndReturnsWithTheNewOne(@TempDir Path dir) throws IOException {
+        Path ours = Files.writeString(dir.resolve("worker"), TOKEN.reveal());
+        Path theirs = Files.writeString(dir.resolve("coordinator"), TOKEN.reveal());
+        LinkServer server = server(Config.empty(), 0, inbox, tokenIn(theirs));
+        LinkClient client = new LinkClient(
+                List.of(new InetSocketAddress(LOOPBACK, server.port())), Optional.empty(), tokenIn(ours), "job");
+        opened.add(client);
+        WriterLink link = client.open(WRITER, () -> {});
+        eventually(() -> greets(link, inbox));
+
+        Files.writeString(theirs, Token.random().reveal());
+        eventually(() -> inbox.contains(new WorkerMessage.Disconnected(WRITER)));
+        inbox.clear();
+        Files.writeString(ours, Files.readString(theirs));
+        eventually(() -> greets(link, inbox));
+    }
+
+    private static Token tokenIn(Path file) {
+        return Token.of(Config.empty().with(Map.of("token-file", file.toString())));
+    }
+
     private LinkServer server(Config config, int port, Queue<WorkerMessage> into) {
+        return server(config, port, into, TOKEN);
+    }
+
+    private LinkServer server(Config config, int port, Queue<WorkerMessage> into, Token token) {
         LinkServer server = new LinkServer(
                 "c1",
                 new InetSocketAddress(LOOPBACK, port),
                 Tls.server(config),
-                TOKEN,
+                token,
                 "job",
                 (_, message) -> into.add(message));
         opened.add(server);
