@@ -5,5 +5,5 @@
 - **Cause.** A step ended as soon as any plan had brought its bins to its destination.
 - **Fix.** Such a step waits for its plan's start, as that of a scheduled move already did.
 - **Cost.** The plan stays pending until its time, even if it has nothing left to move.
-- **Not done.** Another plan's preview does not mention the scheduled one.
-- **Test.** `OpenMoveBugsTest.aScheduledRebalanceGetsNoCreditForAnothersSteps`
+- **Previews.** Another plan's preview did not mention the scheduled one. It now names each among its warnings, which commands and the dashboard show.
+- **Test.** `ScheduledPlanTest`

@@ -2,5 +2,6 @@
 
 - **Found by** the outside check.
 - **Cause.** An acceptance replaces every writer. The successor was heard while its predecessor's last heartbeat was still recent, and two such writers on one thread counted as two processes.
-- **Fix.** Each must have been heard after the other's first heartbeat. A last heartbeat that arrives after the successor's first could still bring the message up for a moment.
+- **Fix.** Each must have been heard over two seconds after the other's first heartbeat, since a last heartbeat can arrive after the successor's first.
+- **Cost.** Two processes of one name are reported two seconds later.
 - **Tests.** `LossReportsTest.writersThatStartAgainAreNotTakenForASecondProcess` and `MemberTest`

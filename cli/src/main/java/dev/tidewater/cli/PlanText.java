@@ -47,7 +47,7 @@ final class PlanText {
         }
         String warnings =
                 plan.warnings().stream().map(text -> "\nWarning: " + text + ".").collect(joining());
-        return plan.loads().isEmpty() ? heading : heading + "\n" + loads + warnings;
+        return (plan.loads().isEmpty() ? heading : heading + "\n" + loads) + warnings;
     }
 
     static String bar(PlanView plan) {

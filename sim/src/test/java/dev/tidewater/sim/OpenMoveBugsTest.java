@@ -79,27 +79,6 @@ class OpenMoveBugsTest {
     }
 
     @Test
-    void aScheduledRebalanceGetsNoCreditForAnothersSteps() {
-        try (Scene scene = new Scene(Setup.standard(1, 1))) {
-            scene.pass(10);
-            scene.cluster.addWorker();
-            scene.pass(3);
-            var later =
-                    scene.leader().rebalance(Start.at(scene.world.scheduler().wallMs() + 86_400_000));
-            scene.await(later::isDone);
-            assertThat(later.join().stepsPending()).isPositive();
-            var now = scene.leader().rebalance(Start.NOW);
-            scene.await(now::isDone);
-            scene.pass(30);
-
-            assertThat(scene.leader().plan(now.join().id()).stepsCompleted()).isPositive();
-            assertThat(scene.leader().plan(later.join().id()).stepsCompleted())
-                    .as("the steps done by a plan that has not begun")
-                    .isZero();
-        }
-    }
-
-    @Test
     @KnownBug(id = "J-23", failsWith = "the files after a second division")
     void aNewLeaderUsesWhatTheLastHasDivided(@TempDir Path dir) throws IOException {
         try (Shop shop = new Shop(1, flow -> flow.source("in", Shop.TEXT, Shop.TEXT));

@@ -1,12 +1,19 @@
 package dev.tidewater.sim;
 
 import static dev.tidewater.sim.world.Scheduler.MS;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.coordinator.view.LatencySample;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.resize.Sizes;
+import dev.tidewater.sim.cluster.Cluster;
+import dev.tidewater.sim.cluster.Node;
+import dev.tidewater.sim.cluster.Resizer;
 import dev.tidewater.sim.cluster.Setup;
-import dev.tidewater.testing.KnownBug;
+import dev.tidewater.sim.fault.Archivist;
+import dev.tidewater.sim.world.Scheduler;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -61,17 +68,41 @@ class ReportedLatencyTest {
     }
 
     @Test
-    @KnownBug(id = "dashboard-13", failsWith = "the wait of a lone event")
     void aLoneEventThatWaitsForPausedWorkersShows() {
         try (Scene scene = afterASilence(4)) {
-            List<?> workers = scene.cluster.workers();
-            Runnable mend = scene.world.network().slow((_, to) -> workers.contains(to), () -> 600 * MS);
+            scene.cluster.workers().forEach(worker -> worker.machine().stall(600 * MS));
+            long sentMs = scene.world.scheduler().wallMs();
             scene.send("key", "late");
-            scene.world.scheduler().runFor(100 * MS);
-            mend.run();
             scene.pass(5);
 
-            assertThat(worstP99Us(scene)).as("the wait of a lone event").isGreaterThan(500_000L);
+            assertThat(scene.world.brokers().partitions("out").stream().flatMap(sink -> sink.records().stream()))
+                    .anyMatch(answer -> answer.timestampMs() >= sentMs + 600);
+            assertThat(worstP99Us(scene)).as("the wait of a lone event").isBetween(500_000L, 600_000 + PROMPT_US);
+        }
+    }
+
+    @Test
+    void aResizesSilentCatchingUpIsNoLatency() {
+        List<Scheduler> spending = new ArrayList<>();
+        try (Scene scene = new Scene(Setup.standard(1, 1).withRealState(), 1, before -> {
+            spending.forEach(scheduler -> scheduler.spend(5 * MS));
+            return before;
+        })) {
+            spending.add(scene.world.scheduler());
+            Resizer resizer = new Resizer(scene.cluster, _ -> {});
+            scene.world.scheduler().every(20 * MS, () -> scene.send("key", "v"));
+            scene.pass(10);
+            // Slow chores leave the new layout a backlog, and slow calls make that last.
+            scene.world.scheduler().every(5_000 * MS, () -> Archivist.doChores(scene.cluster));
+            var _ = scene.leader().resizes().begin(new Sizes(1, 8, 1, 1));
+            scene.await(() -> resizer.result().isPresent());
+            Cluster next = resizer.result().orElseThrow();
+            scene.pass(5);
+            List<LatencySample> samples = requireNonNull(next.leader()).latency();
+            next.nodes().forEach(Node::kill);
+
+            assertThat(samples.getLast().p99Us()).isPositive();
+            assertThat(samples).allMatch(sample -> sample.worstP99Us() < 1_500_000);
         }
     }
 

@@ -113,6 +113,8 @@ public final class Ferry implements AutoCloseable {
     private @Nullable ForeignCopies foreignCopies;
     private long probedMs = Long.MIN_VALUE / 2;
     private long announcedMs = Long.MIN_VALUE / 2;
+    /// When its lag was first asked for. A table's first load lags from then on.
+    private long firstLookMs = Long.MAX_VALUE;
 
     public Ferry(
             Log log,
@@ -333,7 +335,7 @@ public final class Ferry implements AutoCloseable {
 
     private void openNewPartitions(long presentMs) {
         boolean wasUnwatched = partitions == 0
-                && start.timeMs() > SourceOrder.FIRST_MS + 1 // Up to there, it has only loaded a table.
+                && SourceOrder.isDate(start.timeMs()) // Before that, it has only loaded a table.
                 && presentMs - Math.max(start.timeMs(), start.heardMs()) > RETRY_MS;
         for (int count = log.partitions(share.stage().topic()); partitions < count; partitions++) {
             Partition partition = share.stage().partition(partitions);
@@ -502,7 +504,8 @@ public final class Ferry implements AutoCloseable {
 
     /// How far it is behind, while there is a backlog. The wait for the declared lateness does not count.
     public long lagMs(long presentMs) {
-        long behindMs = presentMs - clock.latenessMs() - clock.timeMs();
+        firstLookMs = Math.min(firstLookMs, presentMs);
+        long behindMs = presentMs - (SourceOrder.isDate(clock.timeMs()) ? clock.latenessMs() + clock.timeMs() : firstLookMs);
         return merge.isLevel() || clock.timeMs() == 0 || behindMs < 2 * (PROBE_MS + ANNOUNCE_MS) ? 0 : behindMs;
     }
 

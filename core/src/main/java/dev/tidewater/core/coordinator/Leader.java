@@ -303,10 +303,13 @@ public final class Leader {
         return director.flush(this::directions) || worked;
     }
 
+    /// Whether it leads a resize's new layout, which has yet to take over the output.
+    private boolean isSilent() {
+        return context.layout().spec().resizing() != null && context.board().resize.takeover() == null;
+    }
+
     private void directSequencer() {
-        boolean isSilent = context.layout().spec().resizing() != null
-                && context.board().resize.takeover() == null;
-        if (!context.layout().tableLogs().isEmpty() && knowsTime() && !isSilent) {
+        if (!context.layout().tableLogs().isEmpty() && knowsTime() && !isSilent()) {
             context.board()
                     .tables
                     .lead(
@@ -391,6 +394,9 @@ public final class Leader {
         demotions.reviewTrials();
         int movingSteps = mover.takeStirred();
         budget.adjust(history.sample(movingSteps), movingSteps > 0);
+        if (isSilent()) {
+            history.clear();
+        }
         context.board().scaleTo(roster.responsive().size());
         director.forgetOld();
         mover.syncPlans();

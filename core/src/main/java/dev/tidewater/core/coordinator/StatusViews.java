@@ -22,6 +22,7 @@ import dev.tidewater.core.coordinator.view.StuckView;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.message.WorkerMessage.Problem;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.model.Stage;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -158,7 +159,7 @@ final class StatusViews {
                 .filter(roster::isAlive)
                 .mapToLong(member -> loads.reachedMs(member, sent.stage()))
                 .reduce(sent.frontierMs(), Math::min);
-        return new StatusView.ExchangeView(sent.stage(), sent.topic(), reachedMs);
+        return new StatusView.ExchangeView(sent.stage(), sent.topic(), SourceOrder.isDate(reachedMs) ? reachedMs : 0);
     }
 
     private List<String> unreachedByAll() {
@@ -293,7 +294,7 @@ final class StatusViews {
         if (missed != null) {
             problems.add("%s cannot reach the broker at %s, and gets no bins until it does".formatted(worker, missed));
         }
-        if (roster.demoted().containsKey(worker)) {
+        if (!alive.isEmpty() && roster.demoted().containsKey(worker)) {
             problems.add("%s is slow, and gets no bins until it keeps up: %s"
                     .formatted(worker, roster.demoted().get(worker)));
         }

@@ -28,6 +28,11 @@ public record SourceOrder(Mode mode, long stampMs, int events) {
 
     public static final SourceOrder INDEPENDENT = new SourceOrder(Mode.INDEPENDENT, 0, 0);
 
+    /// Whether a time can be compared with a clock. The rows that a new job loads first count just after [#FIRST_MS].
+    public static boolean isDate(long timeMs) {
+        return timeMs > FIRST_MS + 1;
+    }
+
     public static final SourceOrder SORTING = new SourceOrder(Mode.SORTING, 0, 0);
 
     public static final SourceOrder FENCED = new SourceOrder(Mode.FENCED, 0, 0);

@@ -53,6 +53,16 @@ public record StoredPlan(long id, Plan plan, Plan.State state, long startAtMs, S
         return state != Plan.State.SAVED && state != Plan.State.PREVIEW;
     }
 
+    /// The time before which it hands no bin over.
+    public long dueMs() {
+        return Math.max(startAtMs, plan.plannedMs());
+    }
+
+    /// Whether it is to hand bins over, but only after a time.
+    public boolean isScheduledAfter(long wallMs) {
+        return isApplied() && state != Plan.State.CANCELLED && pendingSteps() > 0 && dueMs() > wallMs;
+    }
+
     /// Whether its steps may start.
     public boolean isDue(long wallMs) {
         return state == Plan.State.RUNNING && wallMs >= startAtMs;
@@ -60,9 +70,8 @@ public record StoredPlan(long id, Plan plan, Plan.State state, long startAtMs, S
 
     /// Whether it was cancelled before its time, or before any step began. Steps may copy ahead of that time.
     public boolean wasCalledOff() {
-        long dueMs = Math.max(startAtMs, plan.plannedMs());
         return state == Plan.State.CANCELLED
-                && outcomes.values().stream().allMatch(step -> step.startedMs() == null || step.endedMs() < dueMs);
+                && outcomes.values().stream().allMatch(step -> step.startedMs() == null || step.endedMs() < dueMs());
     }
 
     /// Whether it was emptying a worker when it was paused. No plan that is made unasked takes over its bins.

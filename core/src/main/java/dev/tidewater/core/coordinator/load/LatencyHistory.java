@@ -61,6 +61,11 @@ public final class LatencyHistory {
         return readings;
     }
 
+    /// Forgets the seconds so far, whose figures were not those of the job's output.
+    public void clear() {
+        samples.clear();
+    }
+
     public List<LatencySample> samples() {
         return List.copyOf(samples);
     }

@@ -26,6 +26,9 @@ public final class Member {
     /// A writer that is on time for this long has got over whatever had its predecessors evicted.
     private static final long RECOVERED_MS = 60_000;
 
+    /// How late a heartbeat may arrive.
+    private static final long LATE_MS = 2_000;
+
     private static final int MOST_DOUBLINGS = 3;
     /// A log that is well stalls for no longer.
     static final long SLUGGISH_MS = 1_000;
@@ -136,11 +139,11 @@ public final class Member {
     }
 
     /// Whether two writers have been heard on one thread over the same time. A successor begins after its predecessor's
-    /// end.
+    /// end, but the latter's last heartbeat may arrive late.
     public boolean overlaps(Member other) {
         return id() != other.id()
                 && slot().equals(other.slot())
-                && Math.min(lastHeardMs, other.lastHeardMs) > Math.max(firstHeardMs, other.firstHeardMs);
+                && Math.min(lastHeardMs, other.lastHeardMs) > Math.max(firstHeardMs, other.firstHeardMs) + LATE_MS;
     }
 
     /// Notes that it has replaced another writer on its thread.

@@ -12,6 +12,7 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Step;
+import java.time.Instant;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -30,8 +31,13 @@ public final class PlanViews {
         this.budget = budget;
     }
 
-    PlanView preview(Plan plan, long startAtMs, String id) {
-        return of(new StoredPlan(0, plan, Plan.State.PREVIEW, startAtMs, new TreeMap<>()), id, true);
+    /// @param scheduled the other plans that are to run later
+    PlanView preview(Plan plan, long startAtMs, String id, Stream<StoredPlan> scheduled) {
+        List<String> others = scheduled
+                .map(other -> "plan %d is scheduled for %s, and this preview takes no account of it"
+                        .formatted(other.id(), Instant.ofEpochMilli(other.dueMs())))
+                .toList();
+        return of(new StoredPlan(0, plan, Plan.State.PREVIEW, startAtMs, new TreeMap<>()), id, true, others);
     }
 
     /// A plan with no steps, which is not stored.
@@ -40,10 +46,10 @@ public final class PlanViews {
     }
 
     public PlanView of(StoredPlan stored, boolean withSteps) {
-        return of(stored, null, withSteps);
+        return of(stored, null, withSteps, List.of());
     }
 
-    private PlanView of(StoredPlan stored, @Nullable String preview, boolean withSteps) {
+    private PlanView of(StoredPlan stored, @Nullable String preview, boolean withSteps, List<String> warnings) {
         Plan plan = stored.plan();
         List<Step> pending = stored.pending().toList();
         long bytes = plan.steps().stream().mapToLong(Step::bytes).sum();
@@ -68,7 +74,7 @@ public final class PlanViews {
                 completed,
                 stored.outcomes().size() - completed,
                 plan.loads(),
-                pending.isEmpty() ? List.of() : LoadWarnings.of(plan.loads()),
+                Stream.concat(pending.isEmpty() ? Stream.empty() : LoadWarnings.of(plan.loads()).stream(), warnings.stream()).toList(),
                 withSteps ? steps(stored).toList() : List.of());
     }
 

@@ -101,10 +101,9 @@ public final class Plans {
     /// Bins that the worker has now get no step, so no other plan may take them away before this one's time.
     private void checkStaying(Stage stage, BinSet bins, String worker, long timeMs) {
         for (StoredPlan other : ledger.state().plans()) {
-            long otherMs = Math.max(other.plan().plannedMs(), other.startAtMs());
             if (other.isApplied()
                     && other.state() != Plan.State.CANCELLED
-                    && otherMs <= Math.max(timeMs, clock.wallMs())) {
+                    && other.dueMs() <= Math.max(timeMs, clock.wallMs())) {
                 BinSet leaving = BinSet.of(other.pending()
                         .filter(step -> step.lane().stage() == stage.index()
                                 && !step.to().worker().equals(worker))
@@ -325,8 +324,9 @@ public final class Plans {
 
     private CompletableFuture<PlanView> submit(Plan plan, Start start) {
         if (start.state() == Plan.State.PREVIEW) {
+            Stream<StoredPlan> scheduled = ledger.state().plans().stream().filter(other -> other.isScheduledAfter(clock.wallMs()));
             return CompletableFuture.completedFuture(
-                    views.preview(plan, start.atMs(), previews.keep(plan, start.atMs())));
+                    views.preview(plan, start.atMs(), previews.keep(plan, start.atMs()), scheduled));
         }
         if (plan.steps().isEmpty()) {
             return CompletableFuture.completedFuture(views.empty(plan));

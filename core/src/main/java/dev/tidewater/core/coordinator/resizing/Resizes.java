@@ -163,9 +163,7 @@ public final class Resizes {
     private Optional<String> waitingPlan() {
         long laterMs = context.clock().wallMs() + SLOW_MS;
         return ledger.state().plans().stream()
-                .filter(stored -> stored.plan().kind() != Plan.Kind.DAILY && stored.pendingSteps() > 0)
-                .filter(stored -> stored.isApplied() && stored.state() != Plan.State.CANCELLED)
-                .filter(stored -> Math.max(stored.startAtMs(), stored.plan().plannedMs()) > laterMs)
+                .filter(stored -> stored.plan().kind() != Plan.Kind.DAILY && stored.isScheduledAfter(laterMs))
                 .map(stored ->
                         "plan %d is scheduled, and would not fit the new bins; cancel it, or resize the job after it"
                                 .formatted(stored.id()))

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /// @param copyBytes of those `bytes`, the ones that their destinations did not have when it was made
 /// @param bytesDone in steps that are no longer pending
 /// @param expectedMs how long the pending steps should take at the present pace
-/// @param warnings about workers that it would leave with too much to do
+/// @param warnings about workers that it would leave with too much to do, and in a dry run about scheduled plans
 public record PlanView(
         long id,
         @Nullable String preview,

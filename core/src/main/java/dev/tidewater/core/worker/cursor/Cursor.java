@@ -709,6 +709,11 @@ public final class Cursor implements BinCursor, AutoCloseable {
         return timetable.awaitedRecords();
     }
 
+    /// See [Timetable#firstReleasedMs].
+    public long firstReleasedMs() {
+        return timetable.firstReleasedMs();
+    }
+
     /// Its bins have produced everything before this time for a channel.
     public long frontierMs(int channel) {
         if (hasStopped()) {

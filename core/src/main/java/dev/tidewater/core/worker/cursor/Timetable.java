@@ -39,6 +39,10 @@ final class Timetable {
 
     private long headItems;
     private long awaitedRecords;
+    /// The latest [#timeMs] at which it has applied waiting records, and the time of the first that it applied then.
+    private long releaseMs = -1;
+
+    private long firstReleasedMs;
 
     Timetable(Stage stage, BinRunner runner, CursorMembers members, Quantum quantum, long startMs) {
         this.isExchange = stage.kind() == Stage.Kind.EXCHANGE;
@@ -103,6 +107,11 @@ final class Timetable {
     /// How many waiting records it has applied.
     long awaitedRecords() {
         return awaitedRecords;
+    }
+
+    /// The time of the oldest waiting record among those that the lane's time has last let go.
+    long firstReleasedMs() {
+        return firstReleasedMs;
     }
 
     private boolean isCrowded(long dueMs) {
@@ -187,11 +196,16 @@ final class Timetable {
         }
         Bin bin = CursorMembers.binOf(holding);
         int items = lookahead.prepare(holding.number, quantum.items());
+        long dueMs = Turn.timeMs(alarms.turnOf(holding.number));
         int done = runner.applyDue(bin, causeOffset, items, hasTime);
         holding.countItems(quantum.spend(done));
         // A waiting source reads in bursts, so its events count when they cost time. An exchange's have counted.
         int records = bin.takeAwaitedRecords();
         awaitedRecords += records;
+        if (records > 0 && releaseMs != timeMs) {
+            releaseMs = timeMs;
+            firstReleasedMs = dueMs;
+        }
         lookahead.onApplied(records);
         holding.countEvents(isExchange ? 0 : records);
         headItems += done;

@@ -48,7 +48,7 @@ final class LagMeter {
     private static long stuckMs(LaneWorker lane, long presentMs) {
         return lane.cursors.all().stream()
                 .filter(cursor -> cursor.isStuck() && !cursor.sending().isEmpty())
-                .mapToLong(cursor -> presentMs - Math.min(cursor.timeMs(), cursor.nextDueMs()))
+                .mapToLong(cursor -> sinceMs(cursor, Math.min(cursor.timeMs(), cursor.nextDueMs()), presentMs))
                 .reduce(0, Math::max);
     }
 
@@ -60,22 +60,28 @@ final class LagMeter {
 
     private Lag lagOf(LaneWorker lane, Cursor cursor, long presentMs) {
         boolean hasTime = cursor.timeMs() > SourceOrder.FIRST_MS;
+        long oldMs = sinceMs(cursor, cursor.timeMs(), presentMs);
         boolean isExchange = lane.stage.kind() == Stage.Kind.EXCHANGE;
         if (!isExchange && !cursor.order().waits()) {
             // A lane that sorts stays behind the present by its bridge's lateness, however fast this writer is.
-            long behindMs = cursor.order().keepsEvents() ? cursor.behindMs() : Math.max(0, presentMs - cursor.timeMs());
+            long behindMs = cursor.order().keepsEvents() ? Math.min(cursor.behindMs(), oldMs) : oldMs;
             return own(hasTime && !cursor.isAtEnd() ? behindMs : lane.bridgeLagMs());
         }
-        long unreadMs = hasTime ? cursor.behindMs() : 0;
+        long unreadMs = hasTime ? Math.min(cursor.behindMs(), oldMs) : 0;
         // The records that it has read and not applied lie among its timers.
         long dueMs = cursor.nextDueMs();
-        long wholeMs = Math.max(unreadMs, presentMs - Math.min(presentMs, dueMs));
+        long wholeMs = Math.max(unreadMs, sinceMs(cursor, dueMs, presentMs));
         // Like a source, an exchange is given time to work off a crowd of one millisecond, such as a closing.
         boolean isInCrowd = isExchange
                 && Objects.equals(reportedDueMs.put(lane.id, dueMs), dueMs)
                 && dueMs < cursor.timeMs()
                 && wholeMs < Cursor.CROWD_WAIT_MS;
         return new Lag(unreadMs > WorkerMessage.Load.LAGGING_MS && !isInCrowd ? wholeMs : 0, wholeMs);
+    }
+
+    /// How long ago one of a cursor's times was. A table's first rows have no date, and wait for as long as it has run.
+    private static long sinceMs(Cursor cursor, long timeMs, long presentMs) {
+        return SourceOrder.isDate(timeMs) ? Math.max(0, presentMs - timeMs) : cursor.ageMs();
     }
 
     private static Lag own(long lagMs) {

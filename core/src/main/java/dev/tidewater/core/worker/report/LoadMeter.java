@@ -33,9 +33,9 @@ public final class LoadMeter {
     /// Output caused by an event that the log stamped at `timeMs`, and that was applied at `appliedMs`.
     private record Sample(long timeMs, long appliedMs, AckBarrier sent) {}
 
-    private record Progress(long position, long timeMs, long awaitedRecords) {
+    private record Progress(Cursor sampled, long position, long timeMs, long awaitedRecords) {
         Progress(Cursor cursor) {
-            this(cursor.position(), cursor.timeMs(), cursor.awaitedRecords());
+            this(cursor, cursor.position(), cursor.timeMs(), cursor.awaitedRecords());
         }
 
         /// A lane that waits applies nothing until its time moves. That alone is not enough: the first frontier after a
@@ -44,6 +44,11 @@ public final class LoadMeter {
             return cursor.order().waits()
                     ? cursor.timeMs() != timeMs && cursor.awaitedRecords() != awaitedRecords
                     : cursor.position() != position;
+        }
+
+        /// When the event that has passed it was stamped. What another cursor has last released may be long ago.
+        long eventMs(Cursor cursor) {
+            return cursor.order().waits() && cursor.equals(sampled) ? cursor.firstReleasedMs() : cursor.timeMs();
         }
     }
 
@@ -90,7 +95,8 @@ public final class LoadMeter {
         busyNsSinceDetail += ns;
     }
 
-    /// Follows the latest record of each source lane until its output is acknowledged.
+    /// Follows the latest record of each source lane until its output is acknowledged. In a lane that waits, that is
+    /// the oldest of those that its latest frontier has released.
     public void sample(Collection<LaneWorker> lanes, long nowMs) {
         usage.takeAcknowledged();
         while (!samples.isEmpty() && samples.getFirst().sent().hasPassed()) {
@@ -113,9 +119,9 @@ public final class LoadMeter {
             Progress last = sampledThrough.get(lane.id);
             if (last == null) {
                 sampledThrough.put(lane.id, new Progress(slowest));
-            } else if (slowest.timeMs() > SourceOrder.FIRST_MS && last.isPassedBy(slowest)) {
+            } else if (SourceOrder.isDate(last.eventMs(slowest)) && last.isPassedBy(slowest)) {
                 sampledThrough.put(lane.id, new Progress(slowest));
-                samples.add(new Sample(slowest.timeMs(), context.presentMs(), lane.outlet.promptBarrier()));
+                samples.add(new Sample(last.eventMs(slowest), context.presentMs(), lane.outlet.promptBarrier()));
                 sampledMs = nowMs;
             }
         }

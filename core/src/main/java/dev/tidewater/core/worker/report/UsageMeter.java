@@ -35,6 +35,7 @@ public final class UsageMeter {
     private final RecentSums<Long> periodsMs = new RecentSums<>();
     private final List<SinkProbe> probes = new ArrayList<>();
     private StageWait backlogCause = StageWait.PROCESSOR;
+    private boolean isLogStalled;
     private long lookedMs;
 
     UsageMeter(WriterContext context) {
@@ -48,8 +49,9 @@ public final class UsageMeter {
         lane.outlet.probes().stream().skip(Stage.REJECTS + 1).forEach(probes::add);
     }
 
-    /// Says why the thread is behind, if it is.
+    /// Says why the thread is behind, if it is. It comes with each heartbeat.
     public void setBottleneck(Bottleneck bottleneck) {
+        isLogStalled = context.log().stalledMs() > WorkerMessage.Load.LAGGING_MS;
         backlogCause = switch (bottleneck) {
             case PROCESSOR -> StageWait.PROCESSOR;
             case DISK -> StageWait.DISK;
@@ -101,6 +103,10 @@ public final class UsageMeter {
         }
         if (cursor.behindMs() > WorkerMessage.Load.LAGGING_MS) {
             return backlogCause;
+        }
+        // A reader that Kafka does not answer takes itself to be at the end.
+        if (isLogStalled) {
+            return StageWait.INPUT;
         }
         if (lane.stage.kind() == Stage.Kind.EXCHANGE) {
             return StageWait.EARLIER_STAGE;
