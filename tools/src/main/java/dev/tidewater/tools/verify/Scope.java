@@ -1,6 +1,7 @@
 package dev.tidewater.tools.verify;
 
 import dev.tidewater.api.graph.Graph;
+import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.Logbook;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,6 +27,7 @@ import java.util.function.Function;
 /// @param accepted the losses after which the job went back to a restore point
 /// @param stoppedMs the time of the final savepoint at which the job has stopped, or [Long#MAX_VALUE]
 /// @param rollbacks those of the lanes that have been asked about
+/// @param firstDecisions the inputs that each lane had rejected by a decision when its reference began
 /// @param ends not yet known while the check follows a running job
 /// @param newestVersion the highest number that the first pass has met in a source
 /// @param tables empty unless the job has shared tables and the check has begun
@@ -41,6 +44,7 @@ record Scope(
         AtomicLong stoppedMs,
         AtomicReference<Compaction> compaction,
         Map<LaneId, Rollbacks> rollbacks,
+        Map<LaneId, Set<InputId>> firstDecisions,
         CompletableFuture<Ends> ends,
         AtomicInteger newestVersion,
         AtomicReference<Optional<RecordedTables>> tables,

@@ -73,6 +73,7 @@ public final class Verifier {
                 new AtomicLong(Long.MAX_VALUE),
                 new AtomicReference<>(Compaction.ANYWHERE),
                 new ConcurrentHashMap<>(),
+                new ConcurrentHashMap<>(),
                 new CompletableFuture<>(),
                 new AtomicInteger(),
                 new AtomicReference<>(Optional.empty()),
@@ -140,9 +141,15 @@ public final class Verifier {
 
     /// Why a finished check's findings may be the reference's fault and not the job's, if they may.
     Optional<String> doubt() {
-        if (scope.layout().spec().format() != Formats.FIRST
-                || scope.saved().get().isPresent()
-                || !scope.verdict().hasOnlyDifferences()) {
+        if (!scope.verdict().hasOnlyDifferences()) {
+            return Optional.empty();
+        }
+        if (RecordedDecisions.haveGrown(scope)) {
+            return Optional.of(
+                    "the output differs from the reference's (%s), but the cluster rejected an input during the check, which the reference may have run by then. Run it again"
+                            .formatted(scope.verdict().build().findings().getFirst()));
+        }
+        if (scope.layout().spec().format() != Formats.FIRST || scope.saved().get().isPresent()) {
             return Optional.empty();
         }
         return Optional.of(
