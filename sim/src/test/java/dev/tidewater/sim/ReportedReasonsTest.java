@@ -80,7 +80,8 @@ class ReportedReasonsTest {
         Cluster cluster = new Cluster(world);
         scheduler.runFor(20_000 * MS);
         Coordinator leader = requireNonNull(cluster.leader());
-        long lagMs = leader.latency().stream().mapToLong(each -> each.lagMs()).max().orElseThrow();
+        long lagMs =
+                leader.latency().stream().mapToLong(each -> each.lagMs()).max().orElseThrow();
         cluster.nodes().forEach(Node::kill);
 
         assertThat(lagMs).isBetween(2_000L, 20_000L);

@@ -44,7 +44,9 @@ class ScheduledPlanTest {
             assertThat(warningsOfAPreview(scene))
                     .singleElement()
                     .asString()
-                    .contains("plan " + later.join().id(), Instant.ofEpochMilli(startMs).toString());
+                    .contains(
+                            "plan " + later.join().id(),
+                            Instant.ofEpochMilli(startMs).toString());
 
             scene.await(scene.leader().cancel(later.join().id())::isDone);
             assertThat(warningsOfAPreview(scene)).isEmpty();

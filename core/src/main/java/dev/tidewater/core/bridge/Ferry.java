@@ -505,7 +505,8 @@ public final class Ferry implements AutoCloseable {
     /// How far it is behind, while there is a backlog. The wait for the declared lateness does not count.
     public long lagMs(long presentMs) {
         firstLookMs = Math.min(firstLookMs, presentMs);
-        long behindMs = presentMs - (SourceOrder.isDate(clock.timeMs()) ? clock.latenessMs() + clock.timeMs() : firstLookMs);
+        long behindMs =
+                presentMs - (SourceOrder.isDate(clock.timeMs()) ? clock.latenessMs() + clock.timeMs() : firstLookMs);
         return merge.isLevel() || clock.timeMs() == 0 || behindMs < 2 * (PROBE_MS + ANNOUNCE_MS) ? 0 : behindMs;
     }
 

@@ -305,7 +305,8 @@ public final class Leader {
 
     /// Whether it leads a resize's new layout, which has yet to take over the output.
     private boolean isSilent() {
-        return context.layout().spec().resizing() != null && context.board().resize.takeover() == null;
+        return context.layout().spec().resizing() != null
+                && context.board().resize.takeover() == null;
     }
 
     private void directSequencer() {

@@ -36,7 +36,10 @@ public final class LinkClient implements AutoCloseable {
     /// Starts connecting a writer. `wakeup` is called whenever a message has arrived for it.
     public WriterLink open(long writer, Runnable wakeup) {
         return new WriterLink(
-                this, coordinators, () -> new Hello(Hello.VERSION, token.reveal(), job, writer, Formats.NEWEST), wakeup);
+                this,
+                coordinators,
+                () -> new Hello(Hello.VERSION, token.reveal(), job, writer, Formats.NEWEST),
+                wakeup);
     }
 
     ChannelFuture connect(InetSocketAddress address, Frames frames) {

@@ -64,7 +64,8 @@ class ReadOnlyTokenTest {
                         .hasMessageContaining("refused the token");
             }
             assertThat(new ApiClient(spare, next).call(status).body()).isEqualTo("whole");
-            assertThat(new ApiClient(spare, next.readOnly()).call(status).body()).isEqualTo("part");
+            assertThat(new ApiClient(spare, next.readOnly()).call(status).body())
+                    .isEqualTo("part");
         }
     }
 

@@ -20,7 +20,8 @@ final class RecordedDecisions {
         for (LaneId lane : lanes) {
             History history = ledgers.history(lane);
             add(lane, history, decisions);
-            scope.firstDecisions().put(lane, rejections(history).map(Rejection::input).collect(toSet()));
+            scope.firstDecisions()
+                    .put(lane, rejections(history).map(Rejection::input).collect(toSet()));
         }
         return decisions;
     }

@@ -149,7 +149,8 @@ public final class Verifier {
                     "the output differs from the reference's (%s), but the cluster rejected an input during the check, which the reference may have run by then. Run it again"
                             .formatted(scope.verdict().build().findings().getFirst()));
         }
-        if (scope.layout().spec().format() != Formats.FIRST || scope.saved().get().isPresent()) {
+        if (scope.layout().spec().format() != Formats.FIRST
+                || scope.saved().get().isPresent()) {
             return Optional.empty();
         }
         return Optional.of(

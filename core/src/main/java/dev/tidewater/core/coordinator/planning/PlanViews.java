@@ -74,7 +74,10 @@ public final class PlanViews {
                 completed,
                 stored.outcomes().size() - completed,
                 plan.loads(),
-                Stream.concat(pending.isEmpty() ? Stream.empty() : LoadWarnings.of(plan.loads()).stream(), warnings.stream()).toList(),
+                Stream.concat(
+                                pending.isEmpty() ? Stream.empty() : LoadWarnings.of(plan.loads()).stream(),
+                                warnings.stream())
+                        .toList(),
                 withSteps ? steps(stored).toList() : List.of());
     }
 

@@ -324,7 +324,8 @@ public final class Plans {
 
     private CompletableFuture<PlanView> submit(Plan plan, Start start) {
         if (start.state() == Plan.State.PREVIEW) {
-            Stream<StoredPlan> scheduled = ledger.state().plans().stream().filter(other -> other.isScheduledAfter(clock.wallMs()));
+            Stream<StoredPlan> scheduled =
+                    ledger.state().plans().stream().filter(other -> other.isScheduledAfter(clock.wallMs()));
             return CompletableFuture.completedFuture(
                     views.preview(plan, start.atMs(), previews.keep(plan, start.atMs()), scheduled));
         }
