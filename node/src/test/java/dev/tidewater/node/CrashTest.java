@@ -92,6 +92,50 @@ class CrashTest {
         }
     }
 
+    /// Another thread finds the heap full just when the call that filled it has ended, and is not yet reported.
+    static final class Late {
+        private static final class SlowToRead extends OutOfMemoryError {
+            private static final long serialVersionUID = 1;
+
+            private boolean wasRead;
+
+            @Override
+            public String getMessage() {
+                if (!wasRead) {
+                    wasRead = true;
+                    Thread other = Thread.ofPlatform().start(() -> {
+                        throw new OutOfMemoryError("Java heap space");
+                    });
+                    while (other.getState() != Thread.State.TIMED_WAITING) {
+                        Thread.onSpinWait();
+                    }
+                }
+                return "Java heap space";
+            }
+        }
+
+        public static void main(String[] args) throws InterruptedException {
+            Crash.install();
+            JobProcess.ofThisJvm().join();
+            Guard.ofThisThread().onHang(_ -> {
+                Hungry.pause(100);
+                Runtime.getRuntime().halt(Hungry.REPORTED);
+                return true;
+            });
+            Guard.ofThisThread().run(() -> {
+                throw new SlowToRead();
+            });
+        }
+    }
+
+    @Test
+    void aCallThatHasJustFailedOfAFullHeapIsReportedToo() throws IOException, InterruptedException {
+        Process process = start(Late.class, "");
+
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertThat(process.waitFor()).as(output).isEqualTo(Hungry.REPORTED);
+    }
+
     @Test
     void aProcessWhoseHeapIsFullSaysSoAndEnds() throws IOException, InterruptedException {
         Process process = start(Leak.class, "");

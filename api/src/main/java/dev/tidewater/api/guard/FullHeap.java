@@ -32,6 +32,7 @@ public final class FullHeap {
         // There is no call yet, so this only links what a look at a guard needs.
         var _ = Guard.ofThisThread();
         var _ = failCalls(worker);
+        var _ = isAnySettling(worker);
         process = worker;
         restoreReserve();
     }
@@ -51,7 +52,7 @@ public final class FullHeap {
     /// to be replaced. The process has to end if it returns.
     public static void awaitReport() throws InterruptedException {
         JobProcess worker = process;
-        if (worker == null || !failCalls(worker)) {
+        if (worker == null || !(failCalls(worker) || awaitSettling(worker))) {
             return;
         }
         Thread.sleep(FAILING_MS);
@@ -79,6 +80,25 @@ public final class FullHeap {
             }
         }
         return worker.isTainted;
+    }
+
+    /// The call that filled the heap may have failed just now. Returns whether one has tainted the process.
+    private static boolean awaitSettling(JobProcess worker) throws InterruptedException {
+        if (isAnySettling(worker)) {
+            Thread.sleep(FAILING_MS);
+        }
+        return worker.isTainted;
+    }
+
+    private static boolean isAnySettling(JobProcess worker) {
+        List<CallWatch> watches = Watchdog.watches();
+        for (int i = 0; i < watches.size(); i++) {
+            Guard guard = watches.get(i).guard;
+            if (guard.isSettling && worker.equals(guard.process)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private static boolean isCalling(Guard guard, JobProcess worker) {

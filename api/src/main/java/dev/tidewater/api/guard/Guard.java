@@ -28,6 +28,9 @@ public final class Guard {
     volatile @Nullable EarlierTasks earlierTasks;
     volatile Limits limits = Limits.USUAL;
     volatile @Nullable LimitExceeded stop;
+    /// Whether a call has thrown, and it is not known yet if that taints the process.
+    volatile boolean isSettling;
+
     volatile long timedNs = System.nanoTime() - TIMED_LATELY_NS;
 
     private Guard() {}
@@ -76,8 +79,18 @@ public final class Guard {
     /// Ends a call that threw `thrown`, or null. Returns that, or the error that stopped the call even if the job's
     /// code caught it.
     public @Nullable Throwable leave(@Nullable Throwable thrown) {
+        if (thrown != null) {
+            isSettling = true;
+        }
         calls.setOpaque(MIDDLE, calls.getPlain(MIDDLE) + 1 & ~1L);
-        return thrown == null && stop == null && !isTainted() ? null : settle(thrown);
+        if (thrown == null && stop == null && !isTainted()) {
+            return null;
+        }
+        try {
+            return settle(thrown);
+        } finally {
+            isSettling = false;
+        }
     }
 
     private @Nullable Throwable settle(@Nullable Throwable thrown) {

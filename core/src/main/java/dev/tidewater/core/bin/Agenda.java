@@ -1,5 +1,6 @@
 package dev.tidewater.core.bin;
 
+import dev.tidewater.core.model.Layout;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.ByteWriter;
@@ -30,6 +31,9 @@ final class Agenda {
     static final long NEVER = Long.MAX_VALUE;
     static final int PAGE_BYTES = 8 << 10;
     private static final int PAGES_PER_STEP = 8;
+    /// A page with one large entry can be hundreds of times the usual size.
+    private static final int PAGE_BYTES_PER_STEP = 2 * PAGES_PER_STEP * PAGE_BYTES;
+
     private static final int ENTRIES_PER_PAGE = 128;
     private static final int ENTRY_OVERHEAD_BYTES = 24;
     private static final int MOMENT_OVERHEAD_BYTES = 208;
@@ -65,11 +69,16 @@ final class Agenda {
         }
 
         Slice cell() {
-            return Slice.of(ByteBuffer.allocate(Integer.BYTES + Long.BYTES)
-                    .putInt(Effects.AGENDA_STATE)
-                    .putLong(number)
-                    .array());
+            return cellOf(number);
         }
+    }
+
+    /// Pages count up from 0, and the negative numbers are a [BoundedCover]'s.
+    static Slice cellOf(long number) {
+        return Slice.of(ByteBuffer.allocate(Integer.BYTES + Long.BYTES)
+                .putInt(Effects.AGENDA_STATE)
+                .putLong(number)
+                .array());
     }
 
     /// Fills pages with entries that come in the order of their turns.
@@ -104,9 +113,26 @@ final class Agenda {
             if (bytes.length() > 0) {
                 Page page = new Page(firstMs, floor.isExact() ? floor.copy() : floor, pagesWritten++);
                 cells.put(page.cell(), new Slice().set(bytes));
-                allocate();
-                pages.add(page);
+                list(page);
+                shortPage = bytes.length() < PAGE_BYTES ? page : null;
+                shortPageBytes = bytes.length();
                 bytes.truncate(0);
+            }
+        }
+
+        /// Adds the entries of the agenda's last short page to an unfinished one, if there are too many pages.
+        void absorbShortPage() {
+            Page other = shortPage;
+            if (other != null
+                    && bytes.length() > 0
+                    && shortPageBytes < Math.min(budget.leastPageBytes(), PAGE_BYTES)
+                    && pages.contains(other)
+                    && cells.getNow(other.cell(), bytes) == BinState.Lookup.FOUND) {
+                drop(other);
+                if (other.compareTo(new Page(firstMs, floor, pagesWritten)) < 0) {
+                    firstMs = other.firstMs();
+                    floor = other.floor();
+                }
             }
         }
     }
@@ -126,6 +152,10 @@ final class Agenda {
     private @Nullable DueIndex due;
     private boolean isClosed;
     private long pagesWritten;
+    /// The page that was written last, unless it is full. It may have been loaded since.
+    private @Nullable Page shortPage;
+
+    private int shortPageBytes;
     private long heapBytes;
     /// What its last spill could not move, or [#OFFERED]. It asks to spill again once it has enough more than that.
     private long unspillableBytes;
@@ -142,8 +172,8 @@ final class Agenda {
     private boolean hasPortion;
     /// What the last cut left of the first moment. The next takes more than that.
     private long leftByCutBytes;
-    /// What the earlier portions of [#nextTurn] have covered.
-    private @Nullable Cover cover;
+    /// Null until an entry of [#nextTurn] has been applied that is a total. It lasts through all portions.
+    private @Nullable BoundedCover cover;
     /// What the pages' floors go by.
     private @Nullable RecordOrder order;
 
@@ -186,6 +216,8 @@ final class Agenda {
         if (!isClosed) {
             isClosed = true;
             budget.withdraw(this);
+            budget.countPages(-pages.size());
+            forgetCover();
         }
         grow(-heapBytes);
     }
@@ -195,7 +227,6 @@ final class Agenda {
         Moment moment = momentAt(turn);
         if (moment == null) {
             moment = new Moment(timeMs);
-            moment.cover = turn == nextTurn ? cover : null;
             allocate();
             moments.put(turn, moment);
             remember(turn, moment);
@@ -425,7 +456,10 @@ final class Agenda {
         first.removeFirst(count);
         if (first.size() == 0) {
             moments.pollFirstEntry();
-            cover = hasPortion ? first.cover : null;
+            if (cover != null && !hasPortion) {
+                cover.removeBuckets();
+                forgetCover();
+            }
             hasPortion = false;
             leftByCutBytes = 0;
             forget(first);
@@ -437,6 +471,41 @@ final class Agenda {
                 due = null;
             }
         }
+    }
+
+    /// The totals that have been applied for a time, or null if there are none.
+    @Nullable
+    BoundedCover coverAt(long timeMs) {
+        return cover != null && cover.timeMs == timeMs ? cover : null;
+    }
+
+    /// Notes a total of the [#first] moment. See [BoundedCover#add].
+    void addToCover(Entries total, Layout layout) {
+        cover = cover != null ? cover : new BoundedCover(nextMs(), layout, cells, budget);
+        cover.add(total);
+    }
+
+    private void forgetCover() {
+        if (cover != null) {
+            cover.repay();
+            cover = null;
+        }
+    }
+
+    boolean hasRoomForEarlyOutput() {
+        return budget.allowsLoadingAhead();
+    }
+
+    /// See [Moment#setEarlyOutput].
+    void keepEarlyOutput(Moment moment, long place, byte[] output) {
+        long bytesBefore = moment.bytes();
+        moment.setEarlyOutput(place, output);
+        grow(moment.bytes() - bytesBefore);
+        budget.makeRoom();
+    }
+
+    void dropEarlyOutput(Moment moment, int index) {
+        grow(-moment.dropEarlyOutput(index));
     }
 
     /// For a moment that has left the heap.
@@ -468,6 +537,7 @@ final class Agenda {
     /// page are only asked for, since a portion would move them back.
     private int loadPages(long turn) {
         int loaded = 0;
+        int readBytes = 0;
         boolean isBehindCold = false;
         ByteWriter bytes = new ByteWriter();
         for (Page page : pages.stream()
@@ -481,11 +551,14 @@ final class Agenda {
                 case FOUND -> {
                     if (!isBehindCold || !page.floor().isExact()) {
                         readEntries(new ByteReader().reset(bytes.array(), 0, bytes.length()), this::keep);
-                        cells.remove(page.cell());
-                        pages.remove(page);
+                        drop(page);
                         loaded++;
                     }
                 }
+            }
+            readBytes += bytes.length();
+            if (readBytes >= PAGE_BYTES_PER_STEP) {
+                break;
             }
         }
         findNext();
@@ -493,6 +566,18 @@ final class Agenda {
             offerIfGrown(); // Others may need the room before anything is added to it.
         }
         return loaded;
+    }
+
+    private void list(Page page) {
+        allocate();
+        pages.add(page);
+        budget.countPages(1);
+    }
+
+    private void drop(Page page) {
+        cells.remove(page.cell());
+        pages.remove(page);
+        budget.countPages(-1);
     }
 
     /// Moves the later half of its entries to pages, or all if the budget says so, as far as they may leave.
@@ -507,6 +592,7 @@ final class Agenda {
         }
         PageWriter writer = new PageWriter(false);
         leaving.forEach(moment -> moment.rest().forEach(entry -> writer.add(moment.timeMs, entry)));
+        writer.absorbShortPage();
         writer.flush();
         unspillableBytes = heapBytes > leftBytes ? heapBytes : 0;
         offerIfGrown();
@@ -545,10 +631,7 @@ final class Agenda {
     /// Reads what a capture wrote, which takes up the rest of `in`.
     void restore(ByteReader in) {
         pagesWritten = in.getVarint();
-        readPages(in, page -> {
-            allocate();
-            pages.add(page);
-        });
+        readPages(in, this::list);
         findNext();
         readEntries(in, this::add);
     }

@@ -13,6 +13,9 @@ public final class AgendaBudget {
 
     private static final long LARGEST_PORTION_BYTES = 64 << 10;
 
+    /// What the heap spends on listing a page.
+    private static final long LISTED_PAGE_BYTES = 80;
+
     /// Those that may have enough to spill, in the order of their turns.
     private final SequencedSet<Agenda> grown = new LinkedHashSet<>();
 
@@ -20,6 +23,7 @@ public final class AgendaBudget {
     private int agendas;
     private long agendaBytes;
     private long lentBytes;
+    private long pages;
 
     public AgendaBudget(long limitBytes) {
         this.limitBytes = limitBytes;
@@ -62,6 +66,17 @@ public final class AgendaBudget {
 
     long leastSpillBytes() {
         return Math.min(LEAST_SPILL_BYTES, limitBytes / (2L * Math.max(agendas, 1)));
+    }
+
+    void countPages(int added) {
+        pages += added;
+    }
+
+    /// A shorter page is filled up at its agenda's next spill. That makes each of its entries dearer, so this is 0
+    /// until the lists of pages take a quarter as much heap as the budget, and doubles with each further sixteenth.
+    long leastPageBytes() {
+        long sixteenths = 16 * pages * LISTED_PAGE_BYTES / Math.max(limitBytes, LARGEST_PORTION_BYTES);
+        return sixteenths < 4 ? 0 : 4L << Math.min(sixteenths, 16);
     }
 
     /// Whether an agenda of this size spills all that it can. Halves of many small ones would make too many pages.

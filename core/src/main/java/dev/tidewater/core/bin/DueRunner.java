@@ -1,5 +1,6 @@
 package dev.tidewater.core.bin;
 
+import dev.tidewater.core.state.BinState.Lookup;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.log.Slice;
@@ -107,14 +108,16 @@ final class DueRunner {
                 break;
             }
             byte[] output = moment.earlyOutput(done);
+            Lookup total = findCover(bin, moment, done);
             if (output != null) {
                 light++;
                 produce(bin, moment, output);
-            } else if (isCovered(moment, done)) {
+                bin.agenda.dropEarlyOutput(moment, done);
+            } else if (total == Lookup.FOUND) {
                 light++;
-            } else if (fire(bin, moment, moment.place(done), null)) {
+            } else if (total == Lookup.ABSENT && fire(bin, moment, moment.place(done), null)) {
                 light += LIGHT_PER_ITEM * committer.items();
-                coverIfTotal(moment);
+                coverIfTotal(bin, moment);
                 mayGoOn = hasTime.getAsBoolean();
             } else {
                 rehearseIfStuck(bin, moment, light, hasTime);
@@ -125,19 +128,19 @@ final class DueRunner {
         return light;
     }
 
-    private boolean isCovered(Moment moment, int index) {
-        if (moment.cover == null) {
-            return false;
+    private Lookup findCover(Bin bin, Moment moment, int index) {
+        BoundedCover cover = bin.agenda.coverAt(moment.timeMs);
+        if (cover == null) {
+            return Lookup.ABSENT;
         }
         entry.read(moment.entry(index));
-        return moment.cover.includes(entry);
+        return cover.find(entry);
     }
 
     /// For the entry that has just been applied, or rejected.
-    private void coverIfTotal(Moment moment) {
+    private void coverIfTotal(Bin bin, Moment moment) {
         if (Block.isIn(entry.cause)) {
-            moment.cover = moment.cover != null ? moment.cover : new Cover(programs.at(moment.timeMs).layout);
-            moment.cover.add(entry);
+            bin.agenda.addToCover(entry, programs.at(moment.timeMs).layout);
         }
     }
 
@@ -257,7 +260,7 @@ final class DueRunner {
             moment.sortStep();
             boolean isInOrder = isInOrder(moment);
             for (int index = 0; isInOrder && index < moment.size() && done < limit; index++, done++) {
-                if (moment.earlyOutput(index) == null && !isCovered(moment, index)) {
+                if (moment.earlyOutput(index) == null && findCover(bin, moment, index) == Lookup.ABSENT) {
                     entry.read(moment.entry(index));
                     visitor.visit(
                             moment,
@@ -273,14 +276,15 @@ final class DueRunner {
     }
 
     /// Runs the timers up to `throughMs` that start with `prefix`, and keeps their output. Returns whether all have
-    /// run. It runs only a few at a time, since the thread does nothing else meanwhile.
+    /// run. It runs only a few at a time, since the thread does nothing else meanwhile, and none while the budget has
+    /// no room for their output.
     boolean runEarly(Bin bin, Slice prefix, long throughMs) {
         for (int left = EARLY_AT_ONCE; isPrepared(bin, throughMs); left--) {
             Moment moment = firstWith(bin, prefix, throughMs);
             if (moment == null) {
                 return true;
             }
-            if (left == 0) {
+            if (left == 0 || !bin.agenda.hasRoomForEarlyOutput()) {
                 return false;
             }
             long timer = moment.firstWaiting(prefix);
@@ -292,7 +296,7 @@ final class DueRunner {
             } finally {
                 step.passesRows = false;
             }
-            moment.setEarlyOutput(timer, kept.toArray());
+            bin.agenda.keepEarlyOutput(moment, timer, kept.toArray());
         }
         return false;
     }

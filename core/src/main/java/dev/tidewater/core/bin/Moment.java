@@ -15,11 +15,10 @@ final class Moment {
 
     private static final int LEAST_FOR_TABLE = 64;
     private static final int REHEARSED = -1;
+    private static final int EARLY_OVERHEAD_BYTES = 24;
+    private static final byte[] PRODUCED = {};
 
     final long timeMs;
-    /// Null until one of its entries has been applied that is a total.
-    @Nullable
-    Cover cover;
 
     private final Shelf shelf = new Shelf();
     private long[] places = new long[2];
@@ -190,7 +189,7 @@ final class Moment {
         return size >= CROWDED_ENTRIES;
     }
 
-    /// What all the entries that it has kept take, with their [TimerSet].
+    /// What all the entries that it has kept take, with their [TimerSet] and early output.
     long bytes() {
         return bytes + (timers == null ? 0 : (long) size * TimerSet.BYTES_PER_TIMER);
     }
@@ -249,6 +248,14 @@ final class Moment {
         earlyOutputs = earlyOutputs == null ? new ArrayList<>() : earlyOutputs;
         earlyOutputs.add(output);
         shelf.setNote(place, earlyOutputs.size());
+        bytes += EARLY_OVERHEAD_BYTES + output.length;
+    }
+
+    /// Lets go of the output of an entry that has run early, and returns its size.
+    int dropEarlyOutput(int index) {
+        int length = requireNonNull(earlyOutputs).set(shelf.note(place(index)) - 1, PRODUCED).length;
+        bytes -= length;
+        return length;
     }
 
     /// Notes that an entry, which has not run early, has met no cold cell in a rehearsal.

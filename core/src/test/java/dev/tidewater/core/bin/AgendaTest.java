@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.wire.ByteReader;
-import dev.tidewater.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
@@ -71,7 +70,6 @@ class AgendaTest {
     }
 
     @Test
-    @KnownBug(id = "storage-7", failsWith = "the heap that the pages take")
     void soDoTheirListsOfPages() {
         int bytesPerPage = 70;
         AgendaBudget budget = new AgendaBudget(64_000);
@@ -87,6 +85,23 @@ class AgendaTest {
                         .sum())
                 .as("the heap that the pages take")
                 .isLessThan(64_000);
+    }
+
+    @Test
+    void recordsOfMegabytesComeBackOneAtATime() {
+        int recordBytes = 2 << 20;
+        AgendaBudget budget = new AgendaBudget(1 << 20);
+        Agenda agenda = new Agenda(cells, budget, false);
+        for (int id = 0; id < 20; id++) {
+            expected.add(new Due(1 + id, RECORD + id));
+            agenda.add(1 + id, Slice.of(ByteBuffer.allocate(recordBytes).putInt(RECORD + id).array()));
+        }
+
+        for (int step = 0; step < 10; step++) {
+            agenda.prepareThrough(100);
+            assertThat(budget.usedBytes()).isLessThan(2L * recordBytes);
+        }
+        takeThrough(agenda, 100);
     }
 
     /// A backlog of many bins, whose entries take turns.

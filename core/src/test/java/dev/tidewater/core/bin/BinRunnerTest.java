@@ -1,5 +1,6 @@
 package dev.tidewater.core.bin;
 
+import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -112,6 +113,36 @@ class BinRunnerTest {
         assertThat(watched.outputs.get(TRAILS)).isEmpty();
         watched.workOff(10);
         assertThat(watched.outputs.get(TRAILS)).hasSize(1_000).doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 200})
+    void theOutputOfTimersThatRunEarlyKeepsToTheBudget(int keys) {
+        int outputBytes = 50_000;
+        List<String> fired = new ArrayList<>();
+        OneBin wordy = new OneBin(0, ROOMY, in -> {
+            in.sink("echoes", Codecs.strings());
+            in.process("trail", new Trail())
+                    .filter(fired::add)
+                    .map(_ -> "x".repeat(outputBytes))
+                    .sink("trails", Codecs.strings());
+        });
+        for (int timer = 0; timer < 200; timer++) {
+            wordy.applyInTurn(Event.of(1, "k" + timer % keys, Integer.toString(-timer)));
+        }
+
+        LongSupplier keptBytes = () -> (fired.size() - wordy.outputs.get(TRAILS).size()) * (long) outputBytes;
+
+        for (int key = keys - 1; key >= 0; key--) {
+            while (wordy.applyAhead(Event.of(15, "k" + key, "0")) != Passing.APPLIED) {
+                wordy.runner.applyDue(wordy.bin, 0, 1, () -> false);
+                assertThat(keptBytes.getAsLong()).isLessThan(3 * ROOMY / 2);
+            }
+            assertThat(keptBytes.getAsLong()).isLessThan(3 * ROOMY / 2).isLessThanOrEqualTo(wordy.heapBytes());
+        }
+        wordy.workOff(20);
+        assertThat(wordy.outputs.get(TRAILS)).hasSize(200 + keys);
+        assertThat(wordy.heapBytes()).isZero();
     }
 
     @Test

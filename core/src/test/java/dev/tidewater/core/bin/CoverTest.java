@@ -1,5 +1,7 @@
 package dev.tidewater.core.bin;
 
+import java.util.stream.IntStream;
+import java.util.Random;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,7 +14,6 @@ import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.Block;
 import dev.tidewater.core.wire.ExchangeValue;
 import dev.tidewater.core.wire.Total;
-import dev.tidewater.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -62,9 +63,26 @@ class CoverTest {
         assertThat(counts()).hasSize(20_000).allMatch(count -> count.endsWith("=20"));
     }
 
-    /// Each key that has got a total stays on the heap until its millisecond is over.
     @Test
-    @KnownBug(id = "K1-20", failsWith = "the bytes that are counted or stored")
+    void totalsBeyondTheBudgetCoverFromColdCellsAndLeaveNone() {
+        for (int key = 0; key < 20_000; key++) {
+            single(5, "" + key);
+            single(6, "" + key);
+            total(5, "" + key, key % 2, 4, 20, 1);
+            total(5, "" + key, 2, 4, 300, 1);
+        }
+        bin.cells.isCold = new Random(1)::nextBoolean;
+
+        assertThat(counts().stream().sorted().toList())
+                .isEqualTo(IntStream.range(0, 20_000)
+                        .mapToObj(key -> "10 " + key + "=" + (21 + key % 2))
+                        .sorted()
+                        .toList());
+        assertThat(bin.cells.cells).isEmpty();
+        assertThat(bin.heapBytes()).isZero();
+    }
+
+    @Test
     void theKeysOfACrowdOfTotalsCountAgainstTheBudgetOrAreStored() {
         for (int key = 0; key < 1_000; key++) {
             total(5, "%05000d".formatted(key), 0, 4, 20, 2);
@@ -79,6 +97,7 @@ class CoverTest {
         assertThat(bin.heapBytes() + storedBytes)
                 .as("the bytes that are counted or stored")
                 .isGreaterThan(999 * 5_000);
+        assertThat(bin.heapBytes()).isLessThan(2 << 20);
     }
 
     @Test
