@@ -189,7 +189,9 @@ public final class Backend implements StateBackend, AutoCloseable {
     @Override
     public void heed(StoreNotice notice) {
         if (notice.whole()) {
-            disk.onStoreWhole(notice.ageMs());
+            disk.onStoreWhole(notice.ageMs(), List.of());
+        } else if (notice.wholeBut() != null) {
+            disk.onStoreWhole(notice.ageMs(), notice.wholeBut());
         }
         repairer.ask(notice.damaged());
     }

@@ -1,5 +1,6 @@
 package dev.tidewater.state;
 
+import dev.tidewater.testing.KnownBug;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,7 +22,6 @@ import dev.tidewater.core.state.StoreFindings;
 import dev.tidewater.state.format.StoreFile;
 import dev.tidewater.state.memory.Cell;
 import dev.tidewater.state.upkeep.Collector;
-import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
@@ -245,9 +245,14 @@ class BackendTest extends OnFakeTime {
     }
 
     @Test
-    @KnownBug(id = "store-1", failsWith = "the bytes on each disk")
     void soTheyDoWhileAnotherLaneStaysDamaged() throws IOException {
         moveBackAndForth(15_000, List.of(new DamagedFile(OTHER_LANE, "lost", List.of(new CheckpointId(99, 1)))));
+    }
+
+    @Test
+    @KnownBug(id = "store-1", failsWith = "the bytes on each disk")
+    void soTheyDoWhileItsOwnLaneStaysDamaged() throws IOException {
+        moveBackAndForth(15_000, List.of(new DamagedFile(Driver.LANE, "lost", List.of(new CheckpointId(99, 1)))));
     }
 
     /// A seed's writer has this id, and is in no ledger.
@@ -268,7 +273,7 @@ class BackendTest extends OnFakeTime {
     }
 
     /// The notices are those of a leader with this `cleanup-interval`.
-    private void moveBackAndForth(long cleanupMs, List<DamagedFile> inOtherLane) throws IOException {
+    private void moveBackAndForth(long cleanupMs, List<DamagedFile> damaged) throws IOException {
         StoreHealth leader = new StoreHealth(2, time);
         List<Driver> both = List.of(boot(disk, 64 * MIB), boot(otherDisk, 64 * MIB));
         Map<Long, Long> published = new HashMap<>();
@@ -287,8 +292,10 @@ class BackendTest extends OnFakeTime {
             from.pass(1_000);
             both.forEach(worker -> leader.suspect(worker.backend.suspects()));
             if (leader.takeRound(cleanupMs)) {
-                leader.onSwept(Driver.LANE, new StoreFindings(List.of(), 0, 0, null, null));
-                leader.onSwept(OTHER_LANE, new StoreFindings(inOtherLane, 0, 0, null, null));
+                for (LaneId lane : List.of(Driver.LANE, OTHER_LANE)) {
+                    List<DamagedFile> own = damaged.stream().filter(file -> file.lane().equals(lane)).toList();
+                    leader.onSwept(lane, new StoreFindings(own, 0, 0, null, null));
+                }
             }
             both.forEach(worker -> worker.backend.heed(leader.notice()));
             bin = to.restore(id, 0, Urgency.PACED);

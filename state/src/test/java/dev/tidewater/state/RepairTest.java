@@ -160,6 +160,22 @@ class RepairTest extends OnFakeTime {
     }
 
     @Test
+    void aDamagedLaneKeepsItsCopiesWhileTheOthersAreFoundWhole() throws IOException {
+        Driver a = boot(disk, 8 * MIB);
+        CheckpointId id = comeAndGoUnchecked(a);
+        store.files.clear();
+        for (int check = 0; check < 3; check++) {
+            a.pass(DiskCache.SPARE_MS);
+            a.backend.heed(new StoreNotice(false, 0, List.of(), List.of(LANE)));
+        }
+        disk.full = true;
+        var _ = a.start(a.nextId(), List.of(a.filled(0, 20, 1_000)));
+        a.pass(2_000);
+
+        assertThat(repair(id, 1, a).isWhole()).isTrue();
+    }
+
+    @Test
     void laterCopiesDoNotPushOutOneThatTheStoreMayLack() throws IOException {
         Driver a = boot(disk, 8 * MIB);
         CheckpointId id = comeAndGoUnchecked(a);

@@ -52,6 +52,26 @@ class WaitingReadTest extends OnFakeTime {
         }
     }
 
+    @Test
+    void aBinWhoseFilesAFullDiskLosesSaysThatItNeedsRoom() throws IOException {
+        Driver driver = boot(disk, 4 * MIB);
+        BinState bin = driver.filled(0, CELLS, CELL_BYTES);
+        driver.checkpoint(List.of(bin));
+        driver.pass(10_000);
+        driver.checkpoint(List.of(bin));
+        disk.full = true;
+        disk.files.clear();
+
+        assertThat(bin.getNow(Driver.key(0), new ByteWriter())).isEqualTo(Lookup.COLD);
+        driver.pass(2_000);
+        assertThat(driver.backend.mayLackRoom()).isTrue();
+        assertThat(bin.needsRoom()).isTrue();
+
+        disk.full = false;
+        driver.await(() -> !bin.needsRoom());
+        assertThat(bin.damage()).isNull();
+    }
+
     /// A call that is told `COLD` starts again.
     @Test
     @KnownBug(id = "jobs-11", failsWith = "cells that are only in the store")

@@ -25,8 +25,8 @@ public interface BinState extends AutoCloseable {
         return get(cell, into);
     }
 
-    /// Whether [#getNow] has been [Lookup#COLD], and the disk fails to take the files that would prevent that. A call
-    /// that reads more than memory holds then cannot end on this worker.
+    /// Whether [#getNow] has been [Lookup#COLD], and the disk lacks files that would prevent that. While the backend
+    /// [StateBackend#mayLackRoom], a call that reads more than memory holds then cannot end on this worker.
     default boolean needsRoom() {
         return false;
     }

@@ -103,7 +103,7 @@ public interface StateBackend {
         return 0;
     }
 
-    /// While this is false, no bin [BinState#needsRoom].
+    /// Whether the disk fails to take the files of a bin that [BinState#needsRoom].
     default boolean mayLackRoom() {
         return false;
     }

@@ -105,8 +105,7 @@ public final class CachedBin implements BinState {
 
     @Override
     public boolean needsRoom() {
-        RestoreCopy underWay = copy;
-        return hasLackedFiles && underWay != null && underWay.diskFails();
+        return hasLackedFiles && files.missingBytes() > 0;
     }
 
     private boolean isCell(int reference, Slice key) {

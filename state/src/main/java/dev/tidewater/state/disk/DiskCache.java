@@ -1,5 +1,7 @@
 package dev.tidewater.state.disk;
 
+import java.util.stream.Stream;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.state.format.RunInfo;
 import dev.tidewater.state.io.Scheduler;
@@ -22,9 +24,9 @@ import org.slf4j.LoggerFactory;
 /// The runs on this process's disk, by id, shared by all its writers. Thread-safe.
 ///
 /// A file that nobody claims is deleted at once, unless a restore or a repair might still want it. Such a *spare* file
-/// may be the last copy, so nothing drops it until a check that began later has found the store whole. It then stays a
-/// few minutes more, unless spare files take much more room than the claimed ones once did, or a write fails. Their
-/// number is no reason to drop any: each move leaves a few tiny ones, and those are gathered into one.
+/// may be the last copy, so nothing drops it until a check that began later has found its lanes whole in the store. It
+/// then stays a few minutes more, unless spare files take much more room than the claimed ones once did, or a write
+/// fails. Their number is no reason to drop any: each move leaves a few tiny ones, and those are gathered into one.
 ///
 /// What an earlier process left does not count against that room: it has waited longest, but no repair has seen it.
 public final class DiskCache {
@@ -75,6 +77,8 @@ public final class DiskCache {
         private boolean isReusable;
         /// When its last claim ended.
         private long releasedMs;
+        /// Null for what an earlier process left, until a bin has used it.
+        private @Nullable LaneId lane;
 
         private Extent(PackFooter.Entry entry, Pack pack) {
             id = entry.id();
@@ -109,7 +113,7 @@ public final class DiskCache {
     private long claimedBytes;
     private long spareBytes;
     private long peakBytes;
-    private long storeWholeMs = Long.MIN_VALUE / 2;
+    private final WholeLanes store = new WholeLanes();
     private volatile long capacityBytes;
     /// When it last lacked room, and kept spare files all the same.
     private volatile long crowdedMs = Long.MIN_VALUE / 2;
@@ -155,7 +159,8 @@ public final class DiskCache {
         return extent;
     }
 
-    public synchronized void release(Extent extent, boolean reusable) {
+    public synchronized void release(Extent extent, @Nullable LaneId lane, boolean reusable) {
+        extent.lane = lane;
         extent.isReusable |= reusable;
         if (--extent.claims == 0) {
             extent.releasedMs = clock.nowMs();
@@ -166,9 +171,9 @@ public final class DiskCache {
         }
     }
 
-    /// Takes word that checks which began within the last `ageMs` have found the store whole.
-    public synchronized void onStoreWhole(long ageMs) {
-        storeWholeMs = Math.max(storeWholeMs, clock.nowMs() - ageMs);
+    /// Takes word that checks which began within the last `ageMs` have found the store whole, but for some lanes.
+    public synchronized void onStoreWhole(long ageMs, List<LaneId> except) {
+        store.onWhole(clock.nowMs() - ageMs, except);
     }
 
     /// Whether it needs the room of spare files that wait for such word.
@@ -334,7 +339,7 @@ public final class DiskCache {
             bytes += pack.length;
             for (Extent extent : pack.extents) {
                 if (isIn(pack, extent) && isSpare(extent)) {
-                    if (hasExpired(extent.releasedMs)) {
+                    if (hasExpired(extent, extent.releasedMs)) {
                         byId.remove(extent.id);
                     } else {
                         found.add(extent);
@@ -360,7 +365,7 @@ public final class DiskCache {
             extents.getFirst().place.pack().isInherited = true;
             for (Extent extent : extents) {
                 extent.isUnverified = true;
-                release(extent, true);
+                release(extent, null, true);
             }
         }
     }
@@ -395,21 +400,24 @@ public final class DiskCache {
     }
 
     private boolean holdsSpare(Pack pack) {
-        return pack.extents.stream().anyMatch(extent -> isIn(pack, extent) && isSpare(extent));
+        return sparesIn(pack).findAny().isPresent();
     }
 
-    /// Whether the store has been found whole since the last of the file's spare extents became spare.
+    /// Whether the lane of each of the file's spare extents has been found whole since that became spare.
     private boolean isBackedByStore(Pack pack) {
-        return pack.extents.stream()
-                .noneMatch(extent -> isIn(pack, extent) && isSpare(extent) && extent.releasedMs > storeWholeMs);
+        return sparesIn(pack).allMatch(extent -> extent.releasedMs <= store.wholeMs(extent.lane));
+    }
+
+    private Stream<Extent> sparesIn(Pack pack) {
+        return pack.extents.stream().filter(extent -> isIn(pack, extent) && isSpare(extent));
     }
 
     private boolean isSpare(Extent extent) {
         return extent.claims == 0 && extent.equals(byId.get(extent.id));
     }
 
-    private boolean hasExpired(long sinceMs) {
-        return sinceMs <= storeWholeMs - SPARE_MS;
+    private boolean hasExpired(Extent extent, long sinceMs) {
+        return sinceMs <= store.wholeMs(extent.lane) - SPARE_MS;
     }
 
     private void dropSpare(long maxBytes) {
@@ -419,7 +427,7 @@ public final class DiskCache {
                         .sum()
                 - maxBytes;
         for (Pack pack : List.copyOf(spare)) {
-            if (hasExpired(pack.sinceMs) || (excessBytes > 0 && !pack.isInherited && isBackedByStore(pack))) {
+            if (sparesIn(pack).allMatch(extent -> hasExpired(extent, pack.sinceMs)) || (excessBytes > 0 && !pack.isInherited && isBackedByStore(pack))) {
                 excessBytes -= pack.isInherited ? 0 : pack.length;
                 dropSpare(pack);
             }

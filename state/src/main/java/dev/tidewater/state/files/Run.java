@@ -335,7 +335,7 @@ public final class Run {
         DiskCache.Extent extent = local;
         local = null;
         if (extent != null) {
-            owner.cache.release(extent, reusable);
+            owner.cache.release(extent, bin.lane, reusable);
         }
     }
 }

@@ -26,7 +26,7 @@ public final class KeptCheckpoints {
     private static final Logger LOG = LoggerFactory.getLogger(KeptCheckpoints.class);
 
     /// One bin's part of a checkpoint. The tree is held, and the extents are claimed.
-    private record Backup(Tree tree, List<DiskCache.Extent> extents) {}
+    private record Backup(LaneId lane, Tree tree, List<DiskCache.Extent> extents) {}
 
     private final LocalPieces localPieces;
     /// Oldest first.
@@ -58,9 +58,9 @@ public final class KeptCheckpoints {
                 extents.add(next.next());
             }
             bin.tree().hold();
-            add(bin.files(), new Backup(bin.tree(), extents));
+            add(bin.files(), new Backup(manifest.lane(), bin.tree(), extents));
         }
-        shared.forEach(extent -> localPieces.cache().release(extent, false));
+        shared.forEach(extent -> localPieces.cache().release(extent, manifest.lane(), false));
     }
 
     /// What a closed bin had becomes spare, since its checkpoint stays current until a successor has published.
@@ -103,6 +103,6 @@ public final class KeptCheckpoints {
 
     private void release(Backup backup, boolean reusable) {
         backup.tree().unhold();
-        backup.extents().forEach(extent -> localPieces.cache().release(extent, reusable));
+        backup.extents().forEach(extent -> localPieces.cache().release(extent, backup.lane(), reusable));
     }
 }

@@ -113,11 +113,6 @@ public final class RestoreCopy {
         return hasOvertaken && holdsReadsBack();
     }
 
-    /// See [Copier#diskFails].
-    public boolean diskFails() {
-        return copier.diskFails();
-    }
-
     private void onFirstPartEnded() {
         if (firstParts.decrementAndGet() == 0) {
             for (int bin = 0; isUrgent && !older.isEmpty() && bin < trees.size(); bin++) {

@@ -150,12 +150,18 @@ public final class StoreHealth {
                     findings().flatMap(each -> each.damaged().stream()).toList();
             long first = all.size() > NOTICE_FILES ? second * NOTICE_FILES : 0;
             noticeSecond = second;
+            List<LaneId> unsound = sweeps.entrySet().stream()
+                    .filter(sweep -> !sweep.getValue().findings().isWhole())
+                    .map(Map.Entry::getKey)
+                    .toList();
+            boolean isAnyWhole = sweeps.size() == laneCount && unsound.size() < laneCount;
             notice = new StoreNotice(
-                    sweeps.size() == laneCount && findings().allMatch(StoreFindings::isWhole),
+                    isAnyWhole && unsound.isEmpty(),
                     clock.nowMs() - allSweptAfterMs(),
                     IntStream.range(0, Math.min(all.size(), NOTICE_FILES))
                             .mapToObj(i -> all.get(Math.floorMod(first + i, all.size())))
-                            .toList());
+                            .toList(),
+                    isAnyWhole && !unsound.isEmpty() ? unsound : null);
         }
         return notice;
     }

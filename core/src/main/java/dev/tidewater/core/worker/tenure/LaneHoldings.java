@@ -129,9 +129,9 @@ public final class LaneHoldings implements AutoCloseable {
                 .filter(problem -> !problem.bins().isEmpty());
     }
 
-    private static boolean needsRoom(Holding holding) {
+    private boolean needsRoom(Holding holding) {
         Holding.Copy copy = holding.copy();
-        return copy != null && copy.bin.cells().needsRoom();
+        return copy != null && context.state().mayLackRoom() && copy.bin.cells().needsRoom();
     }
 
     /// In ascending order.

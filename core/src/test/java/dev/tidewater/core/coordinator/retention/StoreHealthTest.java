@@ -1,5 +1,7 @@
 package dev.tidewater.core.coordinator.retention;
 
+import dev.tidewater.core.model.Json;
+import dev.tidewater.core.state.DamagedFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.model.Clock;
@@ -36,5 +38,19 @@ class StoreHealthTest {
         elapsedMs = 100_000;
 
         assertThat(health.notice()).isEqualTo(new StoreNotice(true, 90_000, List.of()));
+    }
+
+    @Test
+    void aNoticeExceptsADamagedLaneOnlyOnceAllHaveBeenChecked() {
+        StoreHealth health = new StoreHealth(3, clock);
+        LaneId damaged = new LaneId(0, 0);
+        List<DamagedFile> files = List.of(new DamagedFile(damaged, "lost", List.of()));
+        health.onSwept(damaged, new StoreFindings(files, 1, 0, null, null));
+        health.onSwept(new LaneId(0, 1), WHOLE);
+        assertThat(health.notice()).isEqualTo(new StoreNotice(false, 0, files));
+
+        health.onSwept(new LaneId(0, 2), WHOLE);
+        assertThat(Json.read(Json.write(health.notice()), StoreNotice.class))
+                .isEqualTo(new StoreNotice(false, 0, files, List.of(damaged)));
     }
 }
