@@ -12,3 +12,11 @@
   threads of the job's own go on filling the heap, and the next owner then makes the call again.
 - **Test.** `CrashTest.aCallThatFillsTheHeapWhileTheWatchdogIsStarvedIsReported` fills the heap of a real JVM. It replaces a test in `GuardTest`, which
   demanded the stop that was ruled out.
+
+## A call that had just failed was missed
+
+- **Found by** the outside check of the promises under faults. In one of three storms with an input that fills the heap, a worker ended because the thread `record-watch` found the heap full.
+- **Cause.** A call no longer counts as under way once it has thrown, and taints the process only after its error has been examined. A thread that failed in between saw no reason to wait, and ended the process.
+  This was inferred from the log, which a test with that order of events reproduces.
+- **Fix.** A guard says that it is examining an error (`Guard.isSettling`). The other thread then waits two seconds for the outcome.
+- **Test.** `CrashTest.aCallThatHasJustFailedOfAFullHeapIsReportedToo`

@@ -11,7 +11,10 @@
 - **Test.** `LargeInputsTest.aCrowdOfOneMillisecondStaysWithinTheAgendasBudget` and its sibling, `PortionsTest` and `CoverTest`. `sim/shrink` now has
   portions of 60 bytes.
 
-## Still open
+## The keys that have got a total
 
-`Cover` keeps each key that has got a total in the present millisecond, outside the budget. It takes millions of such keys in one bin to fill a heap.
-No fix was tried. `CoverTest.theKeysOfACrowdOfTotalsCountAgainstTheBudgetOrAreStored` is expected to fail.
+- **Cause.** `Cover` kept each of them on the heap until its millisecond was over, outside the budget.
+- **Fix.** `BoundedCover` borrows that heap from the budget. What does not fit goes to 65,536 buckets among the bin's cells, which are removed with the millisecond's last entry. No checkpoint holds them, so no format changes.
+- **Ruled out, by reasoning.** With a cell for each key, removing them would need a list of the keys. A hash in the place of the key could drop a record that is no repeat.
+- **Cost.** Beyond the budget, each record of that millisecond reads a cell, and each total writes one.
+- **Test.** `CoverTest`. 400 seeds of `sim/shrink` passed with two thirds of the keys forced into buckets, and with an assertion that no checkpoint meets a cover.

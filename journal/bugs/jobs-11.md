@@ -19,9 +19,12 @@ A call still starts again at each cell that is only in the store. That ends once
 - **Cost.** An owner that cannot release the bin is evicted. A bin is also moved if its long call would have ended.
 - **Test.** `LargeCallTest`, in the simulator with the real state backend. It was not run on a cluster.
 
+A bin was not moved if it had been copied whole, and the full disk then lost one of its files. `needsRoom` now goes by the files that the disk lacks, and not by a restore under way.
+The test is `WaitingReadTest.aBinWhoseFilesAFullDiskLosesSaysThatItNeedsRoom`.
+
 ## Still open
 
-The call starts over for as long as no worker has room. Nor is the bin moved if it was copied whole, and the full disk then loses one of its files.
+The call starts over for as long as no worker has room.
 A call whose first 1,024 reads or 4 MiB do not fit in the cache never gets to wait: that showed with the simulator's cache of 1 MiB, far less than a worker has.
 
 `WaitingReadTest.soDoesOneOnANewOwnerThatHasNotCopiedTheFiles` is expected to fail. It shows that the read does not wait for the store.

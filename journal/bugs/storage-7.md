@@ -7,6 +7,15 @@
 - **Cost.** Small pages. Each page still takes about 70 bytes of heap that no budget counts, so many millions of timers in so many bins can fill a small heap.
 - **Test.** `AgendaTest`
 
+## The lists of pages
+
+- **Cause.** With many bins, each spill wrote a page of a few timers, which took nearly as much heap to list as the timers had taken.
+- **Fix.** Once the lists take a quarter as much heap as the budget, a spill joins its entries with the agenda's last short page. The size that it aims for doubles as the lists grow, up to a full page. No format changes.
+- **Failed attempt.** With no lower limit for that quarter, a budget of 2 kB joined pages from the start, and fewer than half as many events could pass timers in `WindowTablesTest`.
+- **Cost.** Such a spill may wait for one read of the local disk, and a longer page is rewritten more often.
+- **Test.** `AgendaTest.soDoTheirListsOfPages`
+
 ## Still open
 
-Bounding the list of pages needs small pages to be merged, which was not tried. `AgendaTest.soDoTheirListsOfPages` is expected to fail.
+A full page of 8 KiB takes about 80 bytes of heap to list, so the lists still grow by a hundredth of the timers' stored size. Bounding that needs an index in the cells, and so a new format of checkpoints.
+`AgendaTest.soDoesAListOfFullPages` is expected to fail.

@@ -8,6 +8,13 @@
 - **Cost.** More sweeps while a disk is crowded. While any lane is damaged, spare files still stay on purpose, since they may be what repairs it.
 - **Test.** `BackendTest.soTheyDoBetweenRareSweepsOfTheStore`. It and its sibling now take their notices from a real `StoreHealth`, with the bounds unchanged.
 
+## While a lane is damaged
+
+- **Cause.** The leader's notice called only the whole store sound, so one damaged lane kept the spare files of all lanes.
+- **Fix.** The notice names the lanes that are not whole (`wholeBut`), and the disk knows the lane of each spare run. Workers of earlier releases ignore the field. What an earlier process left has no known lane, and still waits for the whole store.
+- **Test.** `BackendTest.soTheyDoWhileAnotherLaneStaysDamaged` and `RepairTest.aDamagedLaneKeepsItsCopiesWhileTheOthersAreFoundWhole`
+
 ## Still open
 
-One damaged lane keeps the spare files of all lanes, since the leader's notice calls only the whole store sound. No fix was tried. `BackendTest.soTheyDoWhileAnotherLaneStaysDamaged` is expected to fail.
+The damaged lane's own spare files stay, and so do files that they share with other lanes. Dropping those that no notice names was ruled out, by reasoning: a lost manifest hides which runs it needs, so any of them may be a last copy.
+`BackendTest.soTheyDoWhileItsOwnLaneStaysDamaged` is expected to fail.

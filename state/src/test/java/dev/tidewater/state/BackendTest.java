@@ -1,6 +1,5 @@
 package dev.tidewater.state;
 
-import dev.tidewater.testing.KnownBug;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,6 +21,7 @@ import dev.tidewater.core.state.StoreFindings;
 import dev.tidewater.state.format.StoreFile;
 import dev.tidewater.state.memory.Cell;
 import dev.tidewater.state.upkeep.Collector;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
@@ -293,7 +293,9 @@ class BackendTest extends OnFakeTime {
             both.forEach(worker -> leader.suspect(worker.backend.suspects()));
             if (leader.takeRound(cleanupMs)) {
                 for (LaneId lane : List.of(Driver.LANE, OTHER_LANE)) {
-                    List<DamagedFile> own = damaged.stream().filter(file -> file.lane().equals(lane)).toList();
+                    List<DamagedFile> own = damaged.stream()
+                            .filter(file -> file.lane().equals(lane))
+                            .toList();
                     leader.onSwept(lane, new StoreFindings(own, 0, 0, null, null));
                 }
             }

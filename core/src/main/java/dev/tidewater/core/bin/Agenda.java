@@ -1,10 +1,10 @@
 package dev.tidewater.core.bin;
 
-import dev.tidewater.core.model.Layout;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.wire.ByteReader;
 import java.nio.ByteBuffer;

@@ -1,10 +1,10 @@
 package dev.tidewater.core.bin;
 
-import dev.tidewater.core.state.BinState.Lookup;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.KeyHash;
+import dev.tidewater.core.state.BinState.Lookup;
 import dev.tidewater.core.wire.Block;
 import dev.tidewater.core.wire.ByteReader;
 import java.util.HashSet;
@@ -276,8 +276,8 @@ final class DueRunner {
     }
 
     /// Runs the timers up to `throughMs` that start with `prefix`, and keeps their output. Returns whether all have
-    /// run. It runs only a few at a time, since the thread does nothing else meanwhile, and none while the budget has
-    /// no room for their output.
+    /// run. It runs only a few at a time, since the thread does nothing else meanwhile, and none while the budget
+    /// has no room for their output.
     boolean runEarly(Bin bin, Slice prefix, long throughMs) {
         for (int left = EARLY_AT_ONCE; isPrepared(bin, throughMs); left--) {
             Moment moment = firstWith(bin, prefix, throughMs);

@@ -17,8 +17,7 @@ public record StoreNotice(
         long ageMs,
         List<DamagedFile> damaged,
 
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-        List<LaneId> wholeBut) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<LaneId> wholeBut) {
     public StoreNotice(boolean whole, long ageMs, List<DamagedFile> damaged) {
         this(whole, ageMs, damaged, null);
     }

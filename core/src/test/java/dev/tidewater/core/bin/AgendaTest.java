@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.wire.ByteReader;
+import dev.tidewater.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.List;
@@ -88,13 +89,30 @@ class AgendaTest {
     }
 
     @Test
+    @KnownBug(id = "storage-7", failsWith = "the heap that the pages take")
+    void soDoesAListOfFullPages() {
+        int bytesPerPage = 70;
+        Agenda agenda = new Agenda(cells, new AgendaBudget(64_000), false);
+        for (int id = 0; id < 10_000; id++) {
+            agenda.add(1 + id, Slice.of(new byte[1_000]));
+        }
+
+        assertThat(cells.cells.size() * bytesPerPage)
+                .as("the heap that the pages take")
+                .isLessThan(64_000);
+    }
+
+    @Test
     void recordsOfMegabytesComeBackOneAtATime() {
         int recordBytes = 2 << 20;
         AgendaBudget budget = new AgendaBudget(1 << 20);
         Agenda agenda = new Agenda(cells, budget, false);
         for (int id = 0; id < 20; id++) {
             expected.add(new Due(1 + id, RECORD + id));
-            agenda.add(1 + id, Slice.of(ByteBuffer.allocate(recordBytes).putInt(RECORD + id).array()));
+            agenda.add(
+                    1 + id,
+                    Slice.of(
+                            ByteBuffer.allocate(recordBytes).putInt(RECORD + id).array()));
         }
 
         for (int step = 0; step < 10; step++) {

@@ -1,7 +1,5 @@
 package dev.tidewater.core.bin;
 
-import java.util.stream.IntStream;
-import java.util.Random;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,7 +15,9 @@ import dev.tidewater.core.wire.Total;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /// A window that counts takes totals and single records, in the order that is worst for it. Every timer is bin 0's.

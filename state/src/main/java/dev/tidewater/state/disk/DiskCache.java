@@ -1,8 +1,7 @@
 package dev.tidewater.state.disk;
 
-import java.util.stream.Stream;
-import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.state.format.RunInfo;
 import dev.tidewater.state.io.Scheduler;
 import dev.tidewater.state.io.Scheduler.Pool;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -427,7 +427,8 @@ public final class DiskCache {
                         .sum()
                 - maxBytes;
         for (Pack pack : List.copyOf(spare)) {
-            if (sparesIn(pack).allMatch(extent -> hasExpired(extent, pack.sinceMs)) || (excessBytes > 0 && !pack.isInherited && isBackedByStore(pack))) {
+            if (sparesIn(pack).allMatch(extent -> hasExpired(extent, pack.sinceMs))
+                    || (excessBytes > 0 && !pack.isInherited && isBackedByStore(pack))) {
                 excessBytes -= pack.isInherited ? 0 : pack.length;
                 dropSpare(pack);
             }

@@ -1,11 +1,11 @@
 package dev.tidewater.core.coordinator.retention;
 
-import dev.tidewater.core.model.Json;
-import dev.tidewater.core.state.DamagedFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.state.DamagedFile;
 import dev.tidewater.core.state.StoreFindings;
 import dev.tidewater.core.state.StoreNotice;
 import java.util.List;
