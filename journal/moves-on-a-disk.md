@@ -13,13 +13,13 @@ These are of afae25f9. Besides the script's counters, we recorded the writers wi
 |---|---|---|
 | Syncs and copies hold up the brokers or the writers | In one run's drain and rebalance, no broker's request thread or replica fetcher, and no writer, was seen to wait for the disk. With `replicated`, no topic is synced. | Not seen |
 | The system writes dirty pages back | Four seconds after that rebalance, brokers' appends waited for ext4's block allocation on and off for over two seconds. Others shared the disk, and nothing was moving. | It may be what a disk adds. A drain's 1.4 GiB of writes would bring it forward. Not shown |
-| Replacing standbys | All that the drained worker stood by for was dropped at once. In the first three seconds, workers wrote 380 to 560 MiB, against 0 to 170 in a steady ten. Loading the copies took up to 120 ms a second of a destination's thread. | **Fixed** |
+| Replacing standbys | All that the drained worker stood by for was dropped at once. In the first three seconds, workers wrote 380 to 560 MiB, against an average of 7 to 14 MiB a second when steady. Loading the copies took up to 120 ms a second of a destination's thread. | **Fixed** |
 | Freeing the old copies | `PageCleaner` took 340 to 380 ms a second of the drained worker's thread, while that still answered for its remaining bins. | **Fixed** |
-| Compiled code is discarded | The four writers met 235 to 282 traps in four seconds, against none in the control. Their compilers ran for about 1.5 cores for two seconds, against 0.1 to 0.3. Over half of that was compiling methods again. A second drain in the same processes took a third as much, and raised no second's p99. | Open |
-| Ledger records run in the interpreter | Reading them rose from 2% to 6% of a writer's samples. | Small, and left |
+| Compiled code is discarded | The four writers met 282 traps in four seconds, against none in the control. Their compilers ran for about 1.5 cores for two seconds, against 0.1 to 0.3. Over half of that was compiling methods again. A second drain in the same processes took a third as much, and its p99 was below the steady one. | Open |
+| Ledger records run in the interpreter | Reading them rose from 1% to 6% of a writer's samples. | Small, and left |
 | A writer starts the state's threads itself | It waited 18 ms a second for `Thread.start` in the rebalance, at a load of 300. | Left, since that is a wait for a processor |
 | Collections | They took no more time in a move than at rest. | No |
-| A single stall | Once, a writer's work on state stood still for 180 ms. The later runs' longest stretches were 37 to 97 ms. | Not traced |
+| A single stall | Once, a writer's work on state stood still for 180 ms. The later runs' longest stretches were 32 to 97 ms. | Not traced |
 | Three threads do the work of four | See [K2-39](bugs/K2-39.md#the-control). At 30% in the simulator, windows went from 226 ms to 320 in the move, and stayed at 314 to 367 after it. | No cost of the move |
 
 ## What was tried
