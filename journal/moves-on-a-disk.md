@@ -48,3 +48,25 @@ The first drain of each run. Latencies are the scores' p99 in ms.
 | The worst second until then | 212, 204, 170, 223 | 108, 113 |
 
 The bytes are put off and not saved. Windows' outputs had one closing in each span, and scattered too widely to compare: 290 to 930 ms in steady closings alone.
+
+## On a calmer machine
+
+Later, afae25f9 and a build with the fix ran in turn, twice each and with no recording. The second build has other fixes too.
+
+| | Before | With the fix |
+|---|---|---|
+| Load average | 59, 46 | 44, 43 |
+| MiB written in the drain's first three seconds | 508, 624 | 0, 159 |
+| Most bins without a warm standby in those seconds | 424, 388 | 20, 0 |
+| Seconds until all standbys are warm again | 9, 12 | 14, 10 |
+| Scores, steady | 30, 32 | 34, 36 |
+| Control, with no move | 32, 22 | 44, 22 |
+| The drain | 35, 31 | 49, 25 |
+| The drain, until all standbys are warm again | 33, 29 | 42, 27 |
+| The rebalance | 21, 29 | 45, 31 |
+| The worst ratio of another sink | 1.21, 1.08 | 1.75, 1.90 |
+
+**Neither build broke the promise here, and the latencies show no gain.** The controls moved as much as the drains did. The 1.90 is of alerts in the rebalance, which the fix does not touch, and the 1.75 had a control of 1.45.
+So the fix is shown to take work out of the handoffs, and seems to help where processors are short. Whether it mends the full load on a quiet machine is still to be timed.
+
+With the fix, one run had the default partitioning and `synced` durability, at 60,000 events/s and a load of about 75. Scores were at 124 ms when steady, 83 in the control, 71 in the drain and 107 in the rebalance. No sink passed 1.14 times, and `verify` passed.

@@ -19,4 +19,16 @@ These are single runs on 32 cores that others loaded unevenly, so they do not sh
 | Both fixes | Light | 35 to 45 | No eviction. The move ended, and every output was right |
 | Both fixes | Full | About 55 | No eviction, and the run had not ended when it was stopped after 450 s. Nothing was checked |
 
-The rest of frontier reports and the walks named above [have since been removed](../busy-bins.md), and the leader [no longer forces steps](../capacity.md). The bug stays open until the full case has been seen to end.
+The rest of frontier reports and the walks named above [have since been removed](../busy-bins.md), and the leader [no longer forces steps](../capacity.md).
+
+## The full case, on a shared machine
+
+`bench M3 --seconds 10 --extra-warm-up 10` ran once with each build, at a load average of 41 to 57. The later one has [the fix of move-1](move-1.md), which spares the destination its frequent checkpoints, and other fixes too.
+
+| Build | Result |
+|---|---|
+| afae25f9 | It was stopped after 400 s, and the move had not been reported as over. It left no figures |
+| With that fix | The drain took 60 s, nobody was evicted, and every output was right. Scores' p99 rose from 99 to 1,196 ms, and the longest wait was 1.9 s. Windows waited for up to 17 s, and 6,909 of 112,500 handoffs fell back |
+
+The owner's closings took 7 to 9 s of every ten before the move. In the move they passed the 15 s for which events may go ahead of timers, and the worst seconds followed.
+Single runs cannot show that the fix made the difference, so the bug stays open.
