@@ -70,7 +70,7 @@ An event's path gained two checks of empty collections. `experiments/event-cost`
 In `owners --history`, each bin's history starts again at the restore point, so the new tenures can overlap earlier ones in time. The ordinals at that break are marked as not exact,
 since the earlier tenures' output stands wherever the replay agrees with it.
 
-An upgrade keeps its time, as long as the store, a running leader or any lane still knows of it. Going back does not undo a decision to reject an input either.
+An upgrade keeps its time, as long as the store, a running leader or any lane still knows of it. Going back does not undo a decision to reject an input either, though [later releases do](bugs/ledger-1.md).
 The exception is a lane in which more than 1,024 inputs have broken the job's code since the point, because its ledger forgets the older decisions.
 The replay then tries those inputs again, and all output since the point's checkpoints is listed as possibly abandoned.
 

@@ -1,5 +1,6 @@
 package dev.tidewater.core.ledger;
 
+import java.util.function.Predicate;
 import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.bridge.Salvage;
 import dev.tidewater.core.log.Offsets;
@@ -92,6 +93,10 @@ public record Footing(
         return new Footing(generation, starts, writers, rewinds, bridged, later.rejections.backTo(rejections));
     }
 
+    public Footing withoutRejections(Predicate<Rejection> which) {
+        return new Footing(generation, starts, writers, rewinds, bridged, rejections.without(which));
+    }
+
     /// The same with other checkpoints for some bins.
     public Footing with(List<Start> some) {
         BinSet replaced = some.stream().map(Start::bins).reduce(BinSet.EMPTY, BinSet::union);
@@ -129,10 +134,10 @@ public record Footing(
             List<Rollback.Unsent> unsent,
             @Nullable Kept kept,
             Rollback.@Nullable Announcement announced,
-            Rollback.@Nullable Stop stop) {
+            Rollback.@Nullable Stop stop, @Nullable StandingOutput standing) {
         int last = generation + FORGOTTEN_GENERATIONS;
         Rollback rollback =
-                new Rollback(number, last, passed, doubted, doubtedThroughMs, ceiling, unsent, kept, announced, stop);
+                new Rollback(number, last, passed, doubted, doubtedThroughMs, ceiling, unsent, kept, announced, stop, standing);
         return new Footing(last, starts, writers, rewinds.plus(rollback), bridged, rejections.withoutKeyIds());
     }
 

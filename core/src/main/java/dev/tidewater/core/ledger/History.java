@@ -177,6 +177,9 @@ public final class History {
         if (verdict.valid() && record instanceof LedgerRecord.Rejected rejected) {
             rejections.add(rejected.rejection().withoutStack());
         }
+        if (verdict.valid() && record instanceof LedgerRecord.Resumed) {
+            rejections.removeIf(this::isTakenBack);
+        }
         if (verdict.valid() && record instanceof LedgerRecord.Retry retry) {
             retryLimits.put(retry.input(), Duration.ofMillis(retry.limitMs()));
         }
@@ -195,6 +198,13 @@ public final class History {
         } else if (record instanceof Scanned) {
             rolledBack = rolledBack.minus(verdict.bins());
         }
+    }
+
+    /// Whether the replay that has just been ordered meets the input without this decision.
+    private boolean isTakenBack(Rejection rejection) {
+        return !ledger.rejections().keeps(rejection.input())
+                && rejection.input().timeMs()
+                        >= ledger.status(rejection.bin()).current().timeMs();
     }
 
     private boolean isExact(int bin) {
@@ -249,7 +259,7 @@ public final class History {
         return spans.stream().flatMap(List::stream).toList();
     }
 
-    /// Every decision to reject an input, as far back as the ledger reaches.
+    /// Every decision to reject an input that still holds, as far back as the ledger reaches.
     public List<Rejection> rejections() {
         return List.copyOf(rejections);
     }

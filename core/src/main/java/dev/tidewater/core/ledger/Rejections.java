@@ -1,5 +1,6 @@
 package dev.tidewater.core.ledger;
 
+import java.util.function.Predicate;
 import dev.tidewater.api.guard.InputId;
 import java.util.Collection;
 import java.util.Collections;
@@ -37,8 +38,18 @@ public final class Rejections {
 
         /// Whether some of the decisions since a restore point are no longer kept.
         public boolean lacksSomeSince(Stored point) {
-            Set<InputId> earlier = point.kept.stream().map(Rejection::input).collect(Collectors.toSet());
-            return kept.stream().filter(each -> !earlier.contains(each.input())).count() < total - point.total;
+            return kept.stream().filter(point.lacks()).count() < total - point.total;
+        }
+
+        /// Tests for a decision that is not among these.
+        public Predicate<Rejection> lacks() {
+            Set<InputId> inputs = kept.stream().map(Rejection::input).collect(Collectors.toSet());
+            return each -> !inputs.contains(each.input());
+        }
+
+        /// The total stays, so that [#lacksSomeSince] tells a later acceptance of them.
+        Stored without(Predicate<Rejection> which) {
+            return new Stored(total, kept.stream().filter(which.negate()).toList(), forgottenMs);
         }
 
         /// After a loss of input, other records may come before these than they were decided on.

@@ -155,10 +155,12 @@ public record Rewinds(
     }
 
     /// Whether a record in an exchange that the lane sends to has no effect there, so that nothing counts on it.
+    /// Later stages' output still counts on one that is only sent again.
     public boolean isUnsent(Partition exchange, long offset) {
         for (Rollback rollback : rollbacks.reversed()) {
             for (Rollback.Unsent each : rollback.unsent()) {
-                if (each.exchange().equals(exchange) && each.passed().from() <= offset) {
+                boolean stands = rollback.standing() != null && each.passed().contains(offset);
+                if (each.exchange().equals(exchange) && each.passed().from() <= offset && !stands) {
                     return each.passed().contains(offset);
                 }
             }

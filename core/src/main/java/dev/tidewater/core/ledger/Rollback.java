@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /// @param kept null unless the operator kept the job's state
 /// @param announced null unless the lane may have lost the records of versions
 /// @param stop null unless the job can only be replaced, since a source has gained partitions. That needs format 6.
+/// @param standing null if some of the lane's output may be abandoned, and before format 6
 public record Rollback(
         int number,
         int generation,
@@ -38,7 +39,8 @@ public record Rollback(
 
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Kept kept,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Announcement announced,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Stop stop) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Stop stop,
+ @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StandingOutput standing) {
     /// The time at which all lanes stay for a final savepoint, with what that has to know of the bridges.
     ///
     /// @param copied how far the lane had copied at some earlier moment, if it is a bridge's
@@ -126,6 +128,6 @@ public record Rollback(
                 unsent,
                 kept,
                 announced,
-                stop);
+                stop, standing);
     }
 }

@@ -152,7 +152,7 @@ public record Widening(Stage stage) {
                                 kept.sent(),
                                 kept.judgesBlocks()),
                 old.announced(),
-                old.stop());
+                old.stop(), old.standing());
     }
 
     List<Long> offsets(List<Long> old) {

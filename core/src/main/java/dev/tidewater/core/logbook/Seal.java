@@ -1,5 +1,6 @@
 package dev.tidewater.core.logbook;
 
+import java.util.stream.Stream;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import java.util.List;
@@ -16,6 +17,11 @@ public record Seal(PointId id, long takenMs, long ledMs, List<End> ends, List<Si
         implements Logbook.Sealed {
 
     public record End(Partition partition, long offset) {}
+
+    /// The same, but whole only while these are too.
+    public Seal with(Stream<Sighting> more) {
+        return new Seal(id, takenMs, ledMs, ends, Stream.concat(landmarks.stream(), more).distinct().toList());
+    }
 
     @Override
     public String name() {

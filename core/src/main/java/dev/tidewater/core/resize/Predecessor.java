@@ -80,7 +80,7 @@ public record Predecessor(int incarnation, int acceptances, int rollback, Map<In
                                 List.of(),
                                 null,
                                 null,
-                                null))
+                                null, null))
                         .toList());
     }
 

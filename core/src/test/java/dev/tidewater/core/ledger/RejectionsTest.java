@@ -69,7 +69,7 @@ class RejectionsTest {
 
         late.rejections()
                 .load(ledger.footing()
-                        .rolledBack(1, null, List.of(), 0, null, List.of(), null, null, null)
+                        .rolledBack(1, null, List.of(), 0, null, List.of(), null, null, null, null)
                         .rejections());
         assertThat(late.rejections().lastOfKey(7)).isNull();
         assertThat(late.rejections().kept()).hasSize(2);
@@ -97,5 +97,21 @@ class RejectionsTest {
         LaneLedger late = new LaneLedger(Script.LAYOUT, Script.LANE);
         late.load(Json.read(Json.write(ledger.snapshot()), LaneLedger.Snapshot.class));
         assertThat(late.rejections().store()).isEqualTo(rejections.store());
+    }
+
+    /// `verify` goes by the history.
+    @Test
+    void aHistoryForgetsTheDecisionsThatAnAcceptanceTakesBack() {
+        History history = new History(Script.LAYOUT, Script.LANE);
+        history.apply(new LedgerRecord.Term(1));
+        history.apply(Script.assign(1, A));
+        reject(1, 5);
+        reject(1, 6);
+        rejections.kept().forEach(each -> history.apply(new LedgerRecord.Rejected(1, each)));
+
+        Footing footing = ledger.footing().withoutRejections(each -> each.offset() == 6);
+        history.apply(new LedgerRecord.Resumed(1, footing, List.of(0L), List.of(), null));
+
+        assertThat(history.rejections()).extracting(Rejection::offset).containsExactly(5L);
     }
 }

@@ -71,7 +71,7 @@ class AfterLossTest {
         LaneLedger ledger = new Ledgers(run.layout, run.logs).history(HOME).ledger();
         List<Offsets> doubted = List.of(new Offsets(0, 0), new Offsets(1, 3));
         var footing = ledger.footing()
-                .rolledBack(1, new Offsets(1, 1), doubted, timeOf('z'), null, List.of(), null, null, null);
+                .rolledBack(1, new Offsets(1, 1), doubted, timeOf('z'), null, List.of(), null, null, null, null);
         record(new LedgerRecord.Evicted(1, 1, "a loss"));
         record(new LedgerRecord.Fenced(1, List.of(0L, 3L)));
         record(new LedgerRecord.Resumed(1, footing, List.of(0L, 3L), List.of(), null));

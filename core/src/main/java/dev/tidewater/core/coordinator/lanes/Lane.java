@@ -294,7 +294,7 @@ public final class Lane {
                 Progress.accepting(gaps), ledger().rewinds().rollbackNumber()));
     }
 
-    void retry(InputId input, long limitMs) {
+    public void retry(InputId input, long limitMs) {
         decide(new LedgerRecord.Retry(term, input, limitMs));
     }
 

@@ -74,6 +74,12 @@ record Damage(Layout layout, List<Sighting> losses, boolean followsUnknown, long
                         .anyMatch(this::mayChange);
     }
 
+    /// Whether that is so because Kafka has lost records, and not only because a bin or the job's time has to go back.
+    boolean takesInputOf(Stage stage) {
+        List<Sighting> real = losses.stream().filter(Sighting::hasGoneBack).toList();
+        return new Damage(layout, real, followsUnknown, Long.MAX_VALUE).mayChange(stage);
+    }
+
     /// An offset up to which the points' landmarks show a partition to be whole, or 0.
     long survivedTo(Partition partition, List<RestorePoint> newestFirst, Remains remains) {
         long lostOffset = losses.stream()

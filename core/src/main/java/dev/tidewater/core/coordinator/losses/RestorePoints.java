@@ -57,6 +57,9 @@ final class RestorePoints {
     /// A writer may be the only one to have seen records that were lost before their partition was asked.
     private record Hearing(Logbook.Sealed entry, long sinceMs) implements Phase {}
 
+    /// Decisions that came during the round may rest on input behind its landmarks, so the point needs later ones too.
+    private record Vouching(Sealing inputs, RestorePoint point) implements Phase {}
+
     private record Writing(CompletableFuture<?> written) implements Phase {}
 
     private final CoordinatorContext context;
@@ -177,9 +180,11 @@ final class RestorePoints {
                 case Asking(var sealing, var footings) when sealing.advance() -> seal(sealing, footings);
                 case Hearing(var entry, long sinceMs)
                 when haveWritersRead(sinceMs) ->
-                    write(entry instanceof RestorePoint point ? withLatestRejections(point) : entry);
+                    entry instanceof RestorePoint point ? addRejections(point) : write(entry);
+                case Vouching(var inputs, var point) when inputs.advance() ->
+                    write(point.under(point.seal().with(inputs.landmarks())));
                 case Writing(var written) when written.isDone() -> endRound();
-                case Resting _, Asking _, Hearing _, Writing _ -> phase;
+                case Resting _, Asking _, Hearing _, Vouching _, Writing _ -> phase;
             };
         } catch (CompletionException e) {
             obstacle = String.valueOf(e.getMessage());
@@ -226,7 +231,7 @@ final class RestorePoints {
         }
         List<List<Footing>> footings = isStoreWhole && isPointDue() ? footings() : null;
         context.logbookCheckpoints().onSealing(footings);
-        return new Asking(new Sealing(context.layout(), context.log(), clock, watches), footings);
+        return new Asking(Sealing.ofAll(context.layout(), context.log(), clock, watches), footings);
     }
 
     /// A store that was put back has the points of its backup, and lacks the files of those that are known.
@@ -327,6 +332,13 @@ final class RestorePoints {
                         .allMatch(member -> member.holdings().isEmpty() || member.servedMs() >= sinceMs);
     }
 
+    private Phase addRejections(RestorePoint point) {
+        RestorePoint latest = withLatestRejections(point);
+        return latest.equals(point)
+                ? write(point)
+                : new Vouching(Sealing.ofInputs(context.layout(), context.log(), clock, watches), latest);
+    }
+
     /// Output before the point's seal may follow a rejection that came after its checkpoints were pinned.
     private RestorePoint withLatestRejections(RestorePoint point) {
         return new RestorePoint(
@@ -358,7 +370,10 @@ final class RestorePoints {
         if (phase instanceof Asking asking) {
             asking.sealing().close();
         }
-        if (phase instanceof Asking || phase instanceof Hearing) {
+        if (phase instanceof Vouching vouching) {
+            vouching.inputs().close();
+        }
+        if (phase instanceof Asking || phase instanceof Hearing || phase instanceof Vouching) {
             context.logbookCheckpoints().onSealing(null);
             phase = new Resting();
         }

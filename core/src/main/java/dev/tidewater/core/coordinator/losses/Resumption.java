@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.losses;
 
+import dev.tidewater.core.ledger.StandingOutput;
 import dev.tidewater.api.graph.Bridging;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.ledger.Checkpoint;
@@ -55,6 +56,7 @@ final class Resumption {
     private final Basis basis;
     private final Map<LaneId, Footing> presents = new LinkedHashMap<>();
     private final LostVersions versions;
+    private final StaleDecisions stale;
     private final boolean rejectsAnew;
     private final long presentMs;
     private final List<Outcome.Sent> abandoned = new ArrayList<>();
@@ -85,14 +87,15 @@ final class Resumption {
         lookout.lanes().forEach(lane -> presents.put(lane.id(), presentFooting(lane)));
         this.versions = new LostVersions(
                 Stream.concat(upgrades.stream(), logbook.upgrades().stream()), presents.values(), presentMs);
-        // A replay has to decide again on rejections that ledgers have forgotten, and can do so only after the seal.
+        this.stale = new StaleDecisions(damage);
+        // A replay has to decide again on rejections that are forgotten or stale, and can do so only after the seal.
         List<RestorePoint> usable = Stream.concat(
                         lookout.points().candidatesAfter(damage.losses()).stream(),
                         JobStart.ofResized(damage, lookout.lanes())
                                 .or(() -> JobStart.ofRestored(logbook, damage, lookout.lanes(), remains))
                                 .filter(start -> logbook.descendsFrom(start.id()))
                                 .stream())
-                .filter(each -> lookout.points().hasFirstSeal(each) || !lacksRejectionsSince(each))
+                .filter(each -> lookout.points().hasFirstSeal(each) || !(lacksRejectionsSince(each) || hasStaleSince(each, lookout.lanes())))
                 .toList();
         this.basis = switch (recovery) {
             case Recovery.GoBack _, Recovery.SetBack _ ->
@@ -139,11 +142,22 @@ final class Resumption {
                         .lacksSomeSince(point.footing(lane.getKey()).rejections()));
     }
 
+    private boolean hasStaleSince(RestorePoint point, List<Lane> lanes) {
+        return lanes.stream()
+                .anyMatch(lane -> stale.existSince(point, lane, Objects.requireNonNull(presents.get(lane.id()))));
+    }
+
+    private Footing chosenFooting(Lane lane, Footing present) {
+        Footing footing = basis.footing(lane.id(), present.before(number));
+        RestorePoint point = basis.point();
+        return point == null ? footing : stale.dropFrom(footing, point, lane);
+    }
+
     private Start start(Lane lane) {
         Stage stage = damage.layout().stage(lane.id().stage());
         List<Partition> sinks = stage.sinks(lane.id().index());
         Footing present = Objects.requireNonNull(presents.get(lane.id()));
-        Footing chosen = basis.footing(lane.id(), present.before(number));
+        Footing chosen = chosenFooting(lane, present);
         Footing footing = new Salvages(number, recovery, basis, damage, points, remains)
                 .of(stage, chosen.bridged())
                 .map(chosen::with)
@@ -171,11 +185,24 @@ final class Resumption {
                                 unsent(stage),
                                 kept != null && lane.ledger().format() >= Formats.SIXTH ? kept.judgingBlocks() : kept,
                                 announcement(lane.id(), footing, present),
-                                basis.stop(lane.id())),
+                                basis.stop(lane.id()), standing(lane, present, sinks)),
                 doubted.stream().map(Offsets::to).toList(),
                 holdsCounts()
                         ? sinks.stream().map(sink -> remains.firstFrom(sink, 0)).toList()
                         : null);
+    }
+
+    /// A ledger that has gone back may have lost decisions, which the replay then has to make again.
+    private @Nullable StandingOutput standing(Lane lane, Footing present, List<Partition> sinks) {
+        return lane.ledger().format() < Formats.SIXTH
+                        || mayAbandon(damage.layout().stage(lane.id().stage()))
+                        || damage.hasGoneBack(damage.layout().ledger(lane.id()))
+                ? null
+                : StandingOutput.of(
+                        lane.ledger(),
+                        present.rewinds().lastRollback(),
+                        sinks.size(),
+                        sink -> damage.hasGoneBack(sinks.get(sink)));
     }
 
     private Rollback.@Nullable Announcement announcement(LaneId lane, Footing start, Footing present) {
@@ -291,7 +318,7 @@ final class Resumption {
         long comparedFrom = Math.min(from, stillDoubtedFrom);
         long listedFrom = Math.clamp(vouchedTo, comparedFrom, from);
         if (listedFrom < end
-                && (rejectsAnew || mayChange(stage) || !basis.givenUp().isEmpty())) {
+                && mayAbandon(stage)) {
             abandoned.add(new Outcome.Sent(sink, new Offsets(listedFrom, end)));
         }
         if (comparedFrom < end && (damage.hasGoneBack(sink) || stillDoubtedFrom < end)) {
@@ -300,9 +327,8 @@ final class Resumption {
         return comparedFrom;
     }
 
-    private boolean mayChange(Stage stage) {
-        return damage.mayChange(stage)
-                || (stage.kind() == Stage.Kind.EXCHANGE && !basis.givenUp().isEmpty());
+    private boolean mayAbandon(Stage stage) {
+ return rejectsAnew || damage.mayChange(stage) || !basis.givenUp().isEmpty();
     }
 
     /// A scan counts nothing among the doubted records, so one that would begin there passes them.
@@ -326,6 +352,7 @@ final class Resumption {
                         start.sinkEnds(),
                         damage.in(start.lane().id()),
                         start.unexpiredFrom()));
+        starts.forEach(start -> stale.retryParked(start.lane()));
     }
 
     /// Whether it goes back to a point from before all that any sink has lost.

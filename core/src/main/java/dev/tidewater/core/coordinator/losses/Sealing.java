@@ -47,27 +47,44 @@ final class Sealing {
     private final Map<Partition, Long> ends = new HashMap<>();
     private final Set<Sighting> landmarks = new LinkedHashSet<>();
 
-    Sealing(Layout layout, Log log, Clock clock, PartitionWatches watches) {
+    private Sealing(Log log, Clock clock, PartitionWatches watches) {
         this.log = log;
         this.clock = clock;
         this.watches = watches;
-        List<Stage> stages = layout.stages();
-        addTier(layout.lanes().stream().flatMap(lane -> layout.stage(lane.stage()).sinks(lane.index()).stream()));
-        stages.reversed().stream()
+    }
+
+    static Sealing ofAll(Layout layout, Log log, Clock clock, PartitionWatches watches) {
+        Sealing all = new Sealing(log, clock, watches);
+        all.addTier(layout.lanes().stream().flatMap(lane -> layout.stage(lane.stage()).sinks(lane.index()).stream()));
+        layout.stages().reversed().stream()
                 .filter(stage -> stage.kind() == Stage.Kind.EXCHANGE)
-                .forEach(stage -> addTier(lanesOf(stage)));
-        List<Partition> sources = stages.stream()
-                .filter(stage -> stage.kind() == Stage.Kind.SOURCE)
-                .flatMap(Sealing::lanesOf)
-                .toList();
-        addTier(sources.stream());
+                .forEach(stage -> all.addTier(lanesOf(stage)));
+        all.addTier(sourcesOf(layout));
+        all.addInputs(layout);
+        return all;
+    }
+
+    /// Asks only the partitions that come last.
+    static Sealing ofInputs(Layout layout, Log log, Clock clock, PartitionWatches watches) {
+        Sealing inputs = new Sealing(log, clock, watches);
+        inputs.addInputs(layout);
+        return inputs;
+    }
+
+    private void addInputs(Layout layout) {
         addTier(Stream.concat(
-                sources.stream(),
+                sourcesOf(layout),
                 layout.lanes().stream()
                         .map(lane -> new LaneLogs(layout, lane))
                         .filter(logs -> logs.stage().kind() == Stage.Kind.BRIDGE)
                         .flatMap(logs -> logs.all(log).stream().filter(logs::isInput))));
         addTier(layout.tableLogs().stream());
+    }
+
+    private static Stream<Partition> sourcesOf(Layout layout) {
+        return layout.stages().stream()
+                .filter(stage -> stage.kind() == Stage.Kind.SOURCE)
+                .flatMap(Sealing::lanesOf);
     }
 
     private static Stream<Partition> lanesOf(Stage stage) {

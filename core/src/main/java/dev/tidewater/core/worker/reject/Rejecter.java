@@ -118,6 +118,7 @@ public final class Rejecter implements AutoCloseable {
     public void onInformed() {
         // A summary that it has jumped to does not say when its tenures began.
         sentCheck.onSuccession(Math.max(lastRecordMs, context.presentMs()));
+        suspects.forgetIf((_, input) -> !ledger.rejections().keeps(input)); // An acceptance may have taken some back.
         ledger.rejections().kept().forEach(this::onRejected);
         heedHangs();
     }
@@ -317,7 +318,7 @@ public final class Rejecter implements AutoCloseable {
         }
         return switch (sentCheck.ask(suspect, holding, copy, ownership)) {
             case NOT_SENT -> null;
-            case NOT_KNOWN_YET -> "the exchanges are being searched for its output";
+            case NOT_KNOWN_YET -> "the exchanges and sinks are being searched for its output";
             case SENT -> "it has succeeded before, and its output was sent; mend this worker or move the bin";
         };
     }

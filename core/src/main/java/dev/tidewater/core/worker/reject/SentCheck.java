@@ -1,5 +1,7 @@
 package dev.tidewater.core.worker.reject;
 
+import dev.tidewater.core.ledger.Rollback;
+import org.jspecify.annotations.Nullable;
 import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bin.Suspect;
@@ -39,6 +41,9 @@ final class SentCheck implements AutoCloseable {
     /// When the lane's latest tenure began, by the log's clock, or some time after that.
     private long successionMs;
 
+    /// Null until a suspect has needed it.
+    private @Nullable DoubtedCounts doubted;
+
     SentCheck(WriterContext context, LaneId lane, LaneLedger ledger, BinRunner runner) {
         this.context = context;
         this.home = lane;
@@ -55,6 +60,7 @@ final class SentCheck implements AutoCloseable {
     /// Asks for a bin whose copy stands at the suspect, in a tenure that has started.
     Answer ask(Suspect suspect, Holding holding, Holding.Copy copy, Ownership ownership) {
         long timeMs = suspect.id.timeMs();
+        countDoubted(timeMs);
         // Events may have passed a source's timer, but only with output that no timer has a part in.
         boolean isPassable = suspect.isTimer() && stage.kind() == Stage.Kind.SOURCE && !copy.cursor.keepsEvents();
         int[] channels = allChannels()
@@ -82,6 +88,9 @@ final class SentCheck implements AutoCloseable {
             copy.cursor.letEventsPass();
             return Answer.SENT;
         }
+        if (doubted != null && !doubted.isOver()) {
+            return Answer.NOT_KNOWN_YET;
+        }
         if (timeMs > successionMs + Log.SKEW_MS) {
             return Answer.NOT_SENT;
         }
@@ -96,6 +105,17 @@ final class SentCheck implements AutoCloseable {
         return own.stream().allMatch(ExchangeScan::isOver) ? Answer.NOT_SENT : Answer.NOT_KNOWN_YET;
     }
 
+    private void countDoubted(long timeMs) {
+        Rollback last = ledger.rewinds().lastRollback();
+        if (doubted != null && (last == null || last.number() != doubted.rollback)) {
+            doubted.close();
+            doubted = null;
+        }
+        if (doubted == null && last != null && last.standing() != null && timeMs <= last.doubtedThroughMs()) {
+            doubted = new DoubtedCounts(context, home, ledger, last, last.standing());
+        }
+    }
+
     private boolean wasAnsweredByFormerLayout(long timeMs) {
         Takeover takeover = ledger.takeover();
         return takeover != null && !stage.isAdded() && timeMs < takeover.timeMs(stage.index());
@@ -108,6 +128,7 @@ final class SentCheck implements AutoCloseable {
     /// Whether the copy has yet to produce a record that was sent, or that the takeover's scan found in an exchange.
     private boolean isBehind(int number, Bin bin, Ownership ownership, IntStream channels) {
         return channels.anyMatch(channel -> !ownership.hasReplayed(bin, channel)
+                || (doubted != null && doubted.isAheadOf(number, bin, channel))
                 || ledger.lastCut(number).witnesses().stream()
                         .anyMatch(witness -> witness.channel() == channel && witness.count() > bin.produced(channel)));
     }
@@ -132,7 +153,7 @@ final class SentCheck implements AutoCloseable {
 
     /// Reads on, and returns whether it got anywhere.
     boolean advance() {
-        boolean worked = false;
+        boolean worked = doubted != null && doubted.advance();
         for (List<ExchangeScan> own : scans.values()) {
             for (ExchangeScan scan : own) {
                 if (scan.advance()) {
@@ -156,5 +177,8 @@ final class SentCheck implements AutoCloseable {
     @Override
     public void close() {
         List.copyOf(scans.keySet()).forEach(this::forget);
+        if (doubted != null) {
+            doubted.close();
+        }
     }
 }

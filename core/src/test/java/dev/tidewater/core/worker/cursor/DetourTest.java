@@ -166,7 +166,7 @@ class DetourTest {
     @Test
     void noBinPassesAVersionThatARollbackAnnounces() {
         var announced = new Rollback.Announcement(100, List.of(new JobVersion(2, "second", 0, 0, List.of())));
-        Rollback rollback = new Rollback(1, 0, null, List.of(), 0, null, List.of(), null, announced, null);
+        Rollback rollback = new Rollback(1, 0, null, List.of(), 0, null, List.of(), null, announced, null, null);
         Cursor cursor = rigWhoseFirstBinIsCold(new Rewinds(List.of(), List.of(rollback))).cursor;
 
         cursor.advance(Long.MAX_VALUE, 512);

@@ -1,0 +1,214 @@
+package dev.tidewater.sim;
+
+import dev.tidewater.sim.cluster.Janitor;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.logbook.RestorePoint;
+import java.util.stream.Stream;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Context;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.Job;
+import dev.tidewater.api.KeyedFunction;
+import dev.tidewater.api.Params;
+import dev.tidewater.api.State;
+import dev.tidewater.api.ValueState;
+import dev.tidewater.api.guard.Guard;
+import dev.tidewater.api.guard.Hang;
+import dev.tidewater.core.coordinator.view.StuckView;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.sim.cluster.Setup;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// A timer breaks the job only because of an event, which Kafka then loses.
+@Tag("slow")
+class StaleDecisionsTest {
+    private static final ValueState<String> LAST = new ValueState<>("last", Codecs.strings());
+
+    private final Guard guard = Guard.ofThisThread();
+    private boolean hangs;
+    private boolean isMended;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theTimerRunsAfterAll(boolean isInLaterStage) {
+        try (Scene scene = scene(isInLaterStage)) {
+            scene.pass(70);
+            long end = spoilTimer(scene, 8);
+            scene.await(() -> rejected(scene) == 1);
+
+            lose(scene, end);
+
+            assertThat(scene.standing()).containsExactly("timer in 8", "fired");
+            assertThat(scene.problems()).isEmpty();
+        }
+    }
+
+    @Test
+    void soItDoesIfItWasParked() {
+        hangs = true;
+        try (Scene scene = scene(false)) {
+            scene.pass(70);
+            long end = spoilTimer(scene, 8);
+            scene.await(() -> scene.leader().parkedBins().views().stream()
+                    .anyMatch(input -> input.state() == StuckView.State.PARKED));
+
+            lose(scene, end);
+
+            assertThat(scene.standing()).containsExactly("timer in 8", "fired");
+            assertThat(scene.problems()).isEmpty();
+        }
+    }
+
+    /// Later seals of the point count on the first decision, which only the ledger has.
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDecisionFromBeforeTheLossIsMadeAgain(boolean isInLaterStage) {
+        try (Scene scene = scene(isInLaterStage)) {
+            scene.pass(70);
+            spoilTimer(scene, 3);
+            scene.pass(5);
+            scene.send("key", "good");
+            scene.pass(60);
+            long end = spoilTimer(scene, 8);
+            scene.await(() -> rejected(scene) == 2);
+
+            lose(scene, end);
+
+            assertThat(scene.standing()).containsExactly("timer in 3", "bad", "good", "timer in 8", "fired");
+            assertThat(scene.problems()).isEmpty();
+        }
+    }
+
+    /// A point takes in the decisions that come in the second after its seal. A first run finds that second.
+    @Test
+    void soIsOneThatAPointHasThoughItsCauseCameAfterTheSeal() {
+        long sealedMs;
+        try (Scene scene = scene(false)) {
+            Janitor.employ(scene.cluster, _ -> {});
+scene.pass(5);
+            scene.send("key", "good");
+            scene.pass(390);
+            sealedMs = points(scene).mapToLong(RestorePoint::takenMs).max().orElseThrow();
+        }
+        try (Scene scene = scene(false)) {
+            Janitor.employ(scene.cluster, _ -> {});
+scene.pass(5);
+            scene.send("key", "good");
+            scene.await(() -> scene.world.scheduler().wallMs() >= sealedMs - 600);
+            scene.send("key", "timer in 1");
+            scene.await(() -> scene.world.scheduler().wallMs() >= sealedMs + 200);
+            long end = scene.source.end();
+            scene.send("key", "bad");
+            scene.pass(3);
+            assertThat(points(scene))
+                    .anyMatch(point -> point.footing(new LaneId(0, 0)).rejections().total() == 1);
+
+            lose(scene, end);
+
+            assertThat(scene.standing()).containsExactly("good", "timer in 1", "fired");
+        }
+    }
+
+    private static Stream<RestorePoint> points(Scene scene) {
+        return scene.world.logbook().entries().stream()
+                .filter(RestorePoint.class::isInstance)
+                .map(RestorePoint.class::cast);
+    }
+
+    @Test
+    void aDecisionStandsIfOnlyOutputIsLost() {
+        try (Scene scene = scene(false)) {
+            scene.pass(70);
+            spoilTimer(scene, 3);
+            scene.await(() -> rejected(scene) == 1);
+            isMended = true;
+
+            scene.world.brokers().goBack(scene.sink, 0);
+            scene.send("key", "good");
+            scene.pass(20);
+            scene.acceptLosses();
+
+            assertThat(scene.standing()).containsExactly("timer in 3", "bad", "good");
+        }
+    }
+
+    /// Returns the offset of the event that does the harm.
+    private static long spoilTimer(Scene scene, int seconds) {
+        scene.send("key", "timer in " + seconds);
+        scene.pass(1);
+        long end = scene.source.end();
+        scene.send("key", "bad");
+        return end;
+    }
+
+    private static long rejected(Scene scene) {
+        return scene.leader().status().rejected().total();
+    }
+
+    private static void lose(Scene scene, long from) {
+        scene.world.brokers().goBack(scene.source, from);
+        scene.pass(10);
+        scene.acceptLosses();
+        scene.pass(20);
+    }
+
+    private Scene scene(boolean isInLaterStage) {
+        JobSpec spec = new JobSpec(1, 4, 1, 1, "secret", Map.of(), Formats.NEWEST);
+        return new Scene(Setup.standard(1, 1), new Layout(Flow.graphOf(new Timing(isInLaterStage), Map.of()), spec));
+    }
+
+    private final class Timing implements Job, KeyedFunction<String, String, String> {
+        private final boolean isInLaterStage;
+
+        Timing(boolean isInLaterStage) {
+            this.isInLaterStage = isInLaterStage;
+        }
+
+        @Override
+        public String name() {
+            return "job";
+        }
+
+        @Override
+        public void define(Flow flow, Params params) {
+            var events = flow.source("in", Codecs.strings(), Codecs.strings());
+            (isInLaterStage ? events.keyBy("again", _ -> "all", Codecs.strings(), Codecs.strings()) : events)
+                    .process("time", this)
+                    .sink("out", Codecs.strings());
+        }
+
+        @Override
+        public List<State> states() {
+            return List.of(LAST);
+        }
+
+        @Override
+        public void onEvent(String value, Context<String, String> context) {
+            if (value.startsWith("timer in ")) {
+                context.setTimer(context.timeMs() + 1_000 * Long.parseLong(value.substring(9)), 0);
+            }
+            context.put(LAST, value);
+            context.emit(value);
+        }
+
+        @Override
+        public void onTimer(long tag, Context<String, String> context) {
+            if ("bad".equals(context.get(LAST)) && !isMended) {
+                // A failure of the machine stands in for the end of the process.
+                throw hangs && guard.giveUp(new Hang("it waits", ""))
+                        ? new OutOfMemoryError("Metaspace")
+                        : new NoClassDefFoundError("Rare");
+            }
+            context.emit("fired");
+        }
+    }
+}
