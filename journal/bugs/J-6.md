@@ -1,16 +1,24 @@
 # J-6: a good input could still be rejected
 
-**Found by** reading the manual's caveats. It has four cases, of which three are fixed.
+**Found by** reading the manual's caveats. It has five cases, of which four are fixed.
 
 ## An input behind an earlier call's task
 
 - **How it showed.** A call returned and left a task looping in the job's pool. A later input waited behind it, was parked, and `stuck-inputs = skip` rejected it.
 - **Cause.** The second try takes place in a new process, but the replay starts the task again.
 - **Fix.** Before that try, `EarlierTasks` lists the other threads that are in the code of the job's jar. If the try hangs while one of them still is, idle or not, the hang names the thread. So it does for a lock or a semaphore that the try waits for. The leader then leaves the input to an operator.
-- **Still open.** A task that another bin's call starts during the try is not listed. We built a rule that excused the input for any task if other calls had run meanwhile. On a cluster they always have, so the scene `pool` no longer skipped the inputs whose own tasks loop, and we took the rule out. Holding all other calls during the try might tell them apart.
 - **A first version** excused the input only for a thread that was in a pool or computing. But an idle thread that holds a lock looks just like a library's idle thread.
 - **Cost.** Each such try begins 200 ms later. In a job that always has a thread of its own, a stuck input waits for an operator in spite of the setting.
 - **Tests.** `SharedPoolTest` and `ParkedBinsTest`.
+
+## A task that another bin's call starts during the try
+
+- **Cause.** The worker's other threads went on during the try, and nothing tells whose a task is.
+- **Fix.** `LoneTry` holds those threads before their next duty cycle. It lets them go after half a second of the try, unless that has tasks under way, and after 45 s in any case.
+  A task at the hang is the try's own if they are still held. Otherwise any task leaves the input to an operator.
+- **Failed before.** A rule that excused the input for any task if other calls had run meanwhile. On a cluster they always have, so the scene `pool` no longer skipped the inputs whose own tasks loop.
+- **Cost.** Each try holds all of its worker for about 0.7 s. If it waits for tasks of its own, that lasts until it ends or hangs, and the other threads can lose their bins meanwhile. Each duty cycle counts itself in and out.
+- **Test.** `SharedPoolTest.norForATaskThatAnotherLanesCallStartsDuringItsTry`.
 
 ## A record on its way when an upgrade adds `records()`
 

@@ -144,7 +144,7 @@ final class CallWatch {
         }
         String why = "it had not ended after " + spentNs / 1_000_000 + " ms of its time"
                 + Optional.ofNullable(guard.earlierTasks)
-                        .flatMap(earlier -> earlier.obstacle(thread))
+                        .flatMap(earlier -> earlier.obstacle(thread, guard.process))
                         .map(task -> Hang.BEHIND_TASK + task)
                         .orElse("");
         isReplaced = guard.giveUp(new Hang(why, Failure.textOf(stack)));

@@ -1,5 +1,6 @@
 package dev.tidewater.api.guard;
 
+import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
 /// input. Nothing shows what an idle thread holds, so that counts too.
 final class EarlierTasks {
     /// In this time a task of the call just before gets under way, and a short one ends.
-    private static final Duration SETTLING = Duration.ofMillis(200);
+    static final Duration SETTLING = Duration.ofMillis(200);
 
     /// A thread can leave the job's code, or end, and still hold one of these.
     private static final Set<Class<?>> LOCKS =
@@ -37,11 +38,19 @@ final class EarlierTasks {
         return new EarlierTasks();
     }
 
-    /// Names a thread that was in the job's code before the try and still is, or else a lock's holder.
-    Optional<String> obstacle(Thread hung) {
+    /// Whether some threads are in the job's code, and none of them was before the try.
+    boolean seesOnlyLaterOnes() {
+        List<Thread> present = tasks();
+        return !present.isEmpty() && present.stream().noneMatch(earlier::contains);
+    }
 
+    /// Names a thread that was in the job's code before the try and still is, or else a lock's holder. Any thread there
+    /// counts once other calls have run beside the try, which a [LoneTry] allows only while that has no task.
+    Optional<String> obstacle(Thread hung, @Nullable JobProcess process) {
+        LoneTry lone = process == null ? null : process.loneTry;
+        boolean hasHadCompany = lone != null && !lone.isAlone();
         return tasks().stream()
-                .filter(earlier::contains)
+                .filter(task -> hasHadCompany || earlier.contains(task))
                 .map(Thread::getName)
                 .findFirst()
                 .or(() -> Optional.ofNullable(LockSupport.getBlocker(hung))

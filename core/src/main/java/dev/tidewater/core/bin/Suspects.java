@@ -1,5 +1,6 @@
 package dev.tidewater.core.bin;
 
+import dev.tidewater.api.guard.LoneTry;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.guard.Failure;
 import dev.tidewater.api.guard.Hang;
@@ -136,7 +137,7 @@ public final class Suspects {
     private @Nullable Failure retry(Suspect suspect, Runnable call) {
         attemptUnderWay = suspect.attempt;
         step.waitsForCells = suspect.isStuck();
-        try {
+        try (LoneTry _ = suspect.isStuck() ? LoneTry.begin(step.guard) : null) {
             if (suspect.isStuck()) {
                 step.guard.noteEarlierTasks();
             }

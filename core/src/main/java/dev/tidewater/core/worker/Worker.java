@@ -1,5 +1,7 @@
 package dev.tidewater.core.worker;
 
+import dev.tidewater.api.guard.Guard;
+import dev.tidewater.api.guard.LoneTry;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -77,6 +79,7 @@ public final class Worker implements AutoCloseable {
     private final KeyInspector inspector;
     private final Retirement retirement;
     private final OutputGuards guards;
+    private final Guard callGuard = Guard.ofThisThread();
     private final TableKeeper tables;
     /// Every lane that it has had a part in. None is forgotten, so that it never acts on a ledger record twice.
     private final Map<LaneId, LaneWorker> known = new HashMap<>();
@@ -150,10 +153,13 @@ public final class Worker implements AutoCloseable {
 
     /// Does a bounded amount of work, and returns whether there may be more to do at once.
     public boolean doWork() {
+        LoneTry.beginCycle(callGuard);
+ try {
         context.account().turnTo(Activity.UPKEEP);
         boolean worked = runCycle();
         context.account().turnTo(worked ? Activity.LOG : Activity.IDLE);
         return worked;
+ } finally { LoneTry.endCycle(callGuard); }
     }
 
     private boolean doStateWork() {

@@ -1,5 +1,6 @@
 package dev.tidewater.core.worker.reject;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -94,6 +95,43 @@ class SharedPoolTest {
         assertThat(rejects).isEmpty();
     }
 
+    /// The other lane's event comes once the try has begun. The slow input is still in its first part when that runs.
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norForATaskThatAnotherLanesCallStartsDuringItsTry(boolean isSlow) throws Exception {
+        Lane tried = new Lane(List.of(isSlow ? "good-slow" : "good"), new CopyOnWriteArrayList<>());
+        try (Pooled job = new Pooled(false)) {
+            var _ = job.pass("forgets");
+            runTogether(job, Map.of(tried, () -> {}));
+        }
+        excused.clear();
+
+        try (Pooled job = new Pooled(false)) {
+            Lane other = new Lane(List.of("forgets"), new CopyOnWriteArrayList<>());
+            runTogether(job, Map.of(tried, () -> {}, other, job.hasBegun::join));
+        }
+
+        assertThat(excused).as("a good input is answered, or left to an operator").isEqualTo(parked);
+        assertThat(output.containsAll(tried.inputs)).isEqualTo(parked.isEmpty());
+    }
+
+    /// Each lane has a thread, which first waits for its cue.
+    private void runTogether(Pooled job, Map<Lane, Runnable> cues) throws Exception {
+        JobProcess shared = new JobProcess();
+        List<FutureTask<Boolean>> threads = new ArrayList<>();
+        cues.forEach((lane, cue) -> {
+            Writer writer = new Writer(++writers, "only", threads.size());
+            threads.add(new FutureTask<>(() -> {
+                shared.join();
+                return decide(lane, job, writer, cue);
+            }));
+        });
+        threads.forEach(Thread.ofPlatform().daemon()::start);
+        for (FutureTask<Boolean> thread : threads) {
+            thread.get();
+        }
+    }
+
     /// An operator skips each parked input that is not a good one.
     ///
     /// @param inputs those of each lane, with spaces between them
@@ -109,7 +147,7 @@ class SharedPoolTest {
                     Writer writer = new Writer(++writers, "only", threads.size());
                     threads.add(new FutureTask<>(() -> {
                         shared.join();
-                        return decide(lane, job, writer) && open.remove(lane);
+                        return decide(lane, job, writer, () -> {}) && open.remove(lane);
                     }));
                 }
                 threads.forEach(Thread.ofPlatform().daemon()::start);
@@ -125,7 +163,7 @@ class SharedPoolTest {
     }
 
     /// Returns false if the process has ended first.
-    private boolean decide(Lane lane, Pooled job, Writer writer) {
+    private boolean decide(Lane lane, Pooled job, Writer writer, Runnable cue) {
         WorkerRig rig = new WorkerRig(job, writer, new MemoryLog.Topics());
         ShortLimits.applyToThisThread();
         Guard.ofThisThread()
@@ -138,6 +176,7 @@ class SharedPoolTest {
         lane.records.forEach(rig::record);
         rig.assign(1, writer, Tenure.AT_ONCE);
         rig.time.wallMs = 10;
+        cue.run();
         for (String input : lane.inputs) {
             Slice text = Slice.of(input.getBytes(UTF_8));
             rig.log.appender(rig.layout.stage(0).partition(0)).append(text, text);
@@ -185,6 +224,8 @@ class SharedPoolTest {
     private static final class Pooled implements Job, AutoCloseable {
         /// Of the process, which ends every loop.
         final CompletableFuture<Boolean> end = new CompletableFuture<>();
+
+        final CompletableFuture<Boolean> hasBegun = new CompletableFuture<>();
 
         private final ExecutorService pool = Executors.newSingleThreadExecutor();
         private final ThreadLocal<StringBuilder> buffers = ThreadLocal.withInitial(StringBuilder::new);
@@ -236,7 +277,8 @@ class SharedPoolTest {
                 case "fills" -> throw new OutOfMemoryError("Java heap space");
                 case "spins" -> spinUntil(end);
                 default -> {
-                    pause(400);
+                    hasBegun.complete(true);
+                    pause(value.endsWith("slow") ? 1_000 : 400);
                     synchronized (this) {
                         permit.acquireUninterruptibly();
                         permit.release();
