@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.cluster.WorkerNode;
-import dev.tidewater.testing.KnownBug;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /// A lane's first stamp is confirmed behind a backlog, and its owner dies before the first checkpoint.
 class RepeatedSearchTest {
     @Test
-    @KnownBug(id = "seed-7101139", failsWith = "the successor's wait")
     void aSuccessorDoesNotSearchTheBacklogAgain() {
         Setup usual = Setup.standard(1, 1).withCheckpointInterval(3_600_000);
         try (Scene scene =

@@ -1,5 +1,6 @@
 package dev.tidewater.core.bin;
 
+import dev.tidewater.core.ledger.Searches;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.ByteWriter;
@@ -78,6 +79,7 @@ public final class BinRunner {
     private final Consumer<ByteWriter> arrivalCause;
 
     private Rewinds rewinds = Rewinds.NONE;
+    private Searches.Shared searches = Searches.Shared.NOT;
     private boolean hasLosses;
     private boolean hasKeptLast;
     private @Nullable SaveOrder saveOrder;
@@ -595,6 +597,14 @@ public final class BinRunner {
         if (accepted.hasRemadeForKept()) {
             splice.heedLoss(accepted.reusedFrom(splice.former().index()));
         }
+    }
+
+    public void setSearches(Searches.Shared shared) {
+        searches = shared;
+    }
+
+    public Searches.Shared searches() {
+        return searches;
     }
 
     public Rewinds rewinds() {

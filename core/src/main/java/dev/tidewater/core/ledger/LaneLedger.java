@@ -1,5 +1,6 @@
 package dev.tidewater.core.ledger;
 
+import dev.tidewater.core.log.Offsets;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tidewater.api.guard.InputId;
@@ -107,7 +108,9 @@ public final class LaneLedger {
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) int wiring,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Takeover takeover) {}
+            Takeover takeover,
+
+ @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Searches searches) {}
 
     private final JobSpec spec;
     private final Widening widening;
@@ -149,6 +152,7 @@ public final class LaneLedger {
     private int format;
     private Progress bridged = Progress.NONE;
     private Rewinds rewinds;
+    private Searches searches = Searches.NONE;
     private long term;
     private int wiring;
     private int generation;
@@ -243,6 +247,8 @@ public final class LaneLedger {
             case LedgerRecord.Stopped(long writer) -> onStopped(writer);
             case LedgerRecord.Marked marked -> onMarked(marked);
             case LedgerRecord.Still still -> onStill(still);
+            case LedgerRecord.Searched(int rollback, Offsets stretch) ->
+                notedIf(rollback == rewinds.rollbackNumber(), () -> searches = searches.plus(stretch));
             case Evicted eviction -> onEvicted(eviction);
             case Fenced fenced -> onFenced(fenced);
             case Published publication -> onPublished(publication);
@@ -597,6 +603,7 @@ public final class LaneLedger {
         }
         fenceOffsets = resumed.fenceOffsets();
         rewinds = footing.rewinds();
+        searches = Searches.NONE;
         bridged = footing.bridged();
         rejections.load(footing.rejections());
         resumed.losses().stream()
@@ -836,6 +843,10 @@ public final class LaneLedger {
         return new Footing(generation, starts, List.copyOf(writers), rewinds, bridged, rejections.store());
     }
 
+    public Searches searches() {
+ return searches;
+}
+
     public StuckInputs stuck() {
         return stuck;
     }
@@ -867,7 +878,7 @@ public final class LaneLedger {
                 waivedBefore,
                 saving,
                 wiring,
-                takeover);
+                takeover, searches.equals(Searches.NONE) ? null : searches);
     }
 
     /// Jumps from any earlier state to a summary's.
@@ -892,6 +903,7 @@ public final class LaneLedger {
         waivedBefore = snapshot.waivedBefore() == null ? null : widening.offsets(snapshot.waivedBefore());
         saving = snapshot.saving();
         takeover = snapshot.takeover();
+        searches = Objects.requireNonNullElse(snapshot.searches(), Searches.NONE);
         splice.heed(takeover);
         published.clear();
         published.putAll(snapshot.published());

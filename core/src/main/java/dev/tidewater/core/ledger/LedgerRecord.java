@@ -1,5 +1,6 @@
 package dev.tidewater.core.ledger;
 
+import dev.tidewater.core.log.Offsets;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -111,6 +112,14 @@ public sealed interface LedgerRecord {
         @Override
         public int format() {
             return FORMAT;
+        }
+    }
+
+    /// Adds to the lane's [Searches], unless a later rollback than this one may have changed those offsets.
+    record Searched(int rollback, Offsets stretch) implements LedgerRecord, Versioned {
+        @Override
+        public int format() {
+            return Formats.SIXTH;
         }
     }
 

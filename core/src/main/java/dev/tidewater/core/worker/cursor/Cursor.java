@@ -128,7 +128,7 @@ public final class Cursor implements BinCursor, AutoCloseable {
         this.upgrades = new Upgrades(context, runner, start.versions());
         this.listener = listener;
         this.stamps = context.layout().goesByStamps(stage)
-                ? new Stamps(context, lane, runner.rewinds(), quantum, start.distrustsStamps())
+                ? new Stamps(context, lane, runner, quantum, start.distrustsStamps())
                 : null;
         this.members = new CursorMembers(stage.binsPerLane());
         this.timetable = new Timetable(stage, runner, members, quantum, start.timeMs());

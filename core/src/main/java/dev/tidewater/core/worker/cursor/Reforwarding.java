@@ -46,7 +46,7 @@ final class Reforwarding implements AutoCloseable {
         this.quantum = context.scheduler().quantum();
         this.upgrades = new Upgrades(context, runner, from.versions());
         this.announcements = new Announcements(runner.rewinds());
-        this.stamps = new Stamps(context, lane, runner.rewinds(), quantum, from.distrustsStamps());
+        this.stamps = new Stamps(context, lane, runner, quantum, from.distrustsStamps());
         this.records = LaneReaders.open(
                 context.log(), context.layout(), context.signer(), lane, runner.rewinds(), from.offset(), null);
         this.largestMs = from.latestMs();

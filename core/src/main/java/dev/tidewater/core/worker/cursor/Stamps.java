@@ -1,5 +1,6 @@
 package dev.tidewater.core.worker.cursor;
 
+import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.ledger.Rollback;
@@ -50,12 +51,18 @@ final class Stamps implements AutoCloseable {
     /// An open transaction must not hold up the records before it, so this one reads past those.
     private final ReadAhead forSettlers;
 
+    private final KnownSearches known;
     private final RuledRecords forSoundStamps;
     private final RuledRecords forLaterStamps;
     /// A record may need a search under its ruling and then one under a ceiling, which must not undo the first.
     private final RuledRecords forCeilings;
     /// Those that `forSettlers` has passed, in their order.
     private final Deque<Settler> settlers = new ArrayDeque<>();
+
+    /// Where the last known search that it has looked up ends, and what lies there.
+    private long knownOffset = -1;
+
+    private @Nullable Settler knownSettler;
 
     private final Backlog backlog = new Backlog();
     private final ClockSteps steps = new ClockSteps();
@@ -73,13 +80,14 @@ final class Stamps implements AutoCloseable {
     private long askedBefore = Offsets.BEFORE_ALL;
     private long askedMs = Long.MIN_VALUE / 2;
 
-    Stamps(WriterContext context, LaneId lane, Rewinds rewinds, Quantum quantum, boolean areDistrusted) {
+    Stamps(WriterContext context, LaneId lane, BinRunner runner, Quantum quantum, boolean areDistrusted) {
         this.context = context;
         this.lane = lane;
-        this.rewinds = rewinds;
+        this.rewinds = runner.rewinds();
         this.areDistrusted = areDistrusted;
         this.partition = context.layout().stage(lane.stage()).partition(lane.index());
         this.forSettlers = new ReadAhead(context.log(), partition, Log.Isolation.REPLICATED, quantum);
+        this.known = new KnownSearches(runner.searches(), rewinds.rollbackNumber(), context.log(), partition, quantum);
         this.forSoundStamps = new RuledRecords(context.log(), partition, quantum);
         this.forCeilings = new RuledRecords(context.log(), partition, quantum);
         this.forLaterStamps = new RuledRecords(context.log(), partition, quantum);
@@ -249,6 +257,13 @@ final class Stamps implements AutoCloseable {
                 return settler;
             }
         }
+        long endOffset = known.endOfSearchFrom(record.offset());
+        if (endOffset >= 0 && !lookUp(endOffset)) {
+            return null;
+        }
+        if (endOffset >= 0 && knownSettler != null && settles(knownSettler, record, corrects)) {
+            return knownSettler;
+        }
         backlog.beginAt(record);
         steps.beginAt(record, largestMs);
         for (LogRecord later; (later = forSettlers.peekAfter(record.offset())) != null; ) {
@@ -257,6 +272,9 @@ final class Stamps implements AutoCloseable {
             steps.add(later);
             forSettlers.advance();
             if (settler != null) {
+                if (settlers.isEmpty()) {
+                    known.onFound(record.offset(), settler.offset());
+                }
                 settlers.add(settler);
                 if (settles(settler, record, corrects)) {
                     return settler;
@@ -267,6 +285,20 @@ final class Stamps implements AutoCloseable {
             ask(record, corrects);
         }
         return null;
+    }
+
+    /// Returns false if it has to wait for that record.
+    private boolean lookUp(long offset) {
+        if (offset != knownOffset) {
+            LogRecord there = known.peekAt(offset);
+            if (there == null && !known.isAtEnd()) {
+                return false;
+            }
+            knownOffset = offset;
+            knownSettler = there == null || there.offset() != offset ? null : settlerIn(there);
+            known.close();
+        }
+        return true;
     }
 
     private static boolean settles(Settler settler, LogRecord record, boolean corrects) {
@@ -358,6 +390,7 @@ final class Stamps implements AutoCloseable {
 
     private void endSearches() {
         hasSearched = false;
+        known.close();
         forCeilings.close();
         forLaterStamps.close();
         forSoundStamps.close();

@@ -112,6 +112,7 @@ public final class LaneWorker implements AutoCloseable {
         ledgerReader.passSummaries();
         this.ledger = ledgerReader.ledger();
         this.controls = new ControlAppender(context, id);
+        runner.setSearches(new LedgerSearches(ledger, controls));
         this.confirmation = new EvictionCheck(context.log(), context.layout().ledger(id));
         this.loader = new BinLoader(context, id, ledger, this::newCursor);
         this.holdings = new LaneHoldings(context, id, outlet, loader);
