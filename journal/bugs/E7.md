@@ -9,4 +9,6 @@
   No digest covers a reason, so replays and stored forms stay as they are.
 - **What is left.** The source's bytes are gone by then: maps may have changed the value, and a `json` value travels field by field. Each exchange record would have to carry them, which was not built.
   What a timer sent has no event to name.
+- **Tried.** The reject left out the byte that names the merge's side. Text then came back as it was sent, but a `json` value still came field by field, and no longer showed its side.
+  Writing it as JSON takes the job's code, which must not run for an input that has broken it. We took the change out.
 - **Tests.** `OddInputsTest.aRejectInALaterStageNamesItsSourcesOffset`. `aRejectAfterAMergeCanBeSentAgain` is expected to fail.
