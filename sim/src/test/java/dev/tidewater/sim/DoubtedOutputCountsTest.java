@@ -40,7 +40,8 @@ class DoubtedOutputCountsTest {
                     .containsExactly(StuckView.State.COUNTED_ON);
 
             var forced = scene.leader()
-                    .forceSkip(List.of(scene.leader().status().stuck().getFirst().id()), Recovery.GO_BACK);
+                    .forceSkip(
+                            List.of(scene.leader().status().stuck().getFirst().id()), Recovery.GO_BACK);
             scene.await(forced::isDone);
             failsAfter = "nothing"; // The job cannot tell the third event from the second.
             scene.pass(30);
@@ -70,7 +71,9 @@ class DoubtedOutputCountsTest {
     /// The loss begins before any seal that follows the events.
     private Scene halted(Loss loss) {
         Setup setup = Setup.standard(1, 1);
-        Scene scene = loss == Loss.SINK || loss == Loss.WHOLE_SINK ? new Scene(setup, 1, this::count) : Scene.withLaterStage(setup, this::count);
+        Scene scene = loss == Loss.SINK || loss == Loss.WHOLE_SINK
+                ? new Scene(setup, 1, this::count)
+                : Scene.withLaterStage(setup, this::count);
         scene.pass(71);
         List.of("a", "b", "c", "d").forEach(value -> scene.send("key", value));
         scene.await(() -> scene.output().size() == 4);

@@ -1,9 +1,5 @@
 package dev.tidewater.sim;
 
-import dev.tidewater.sim.cluster.Janitor;
-import dev.tidewater.core.model.LaneId;
-import dev.tidewater.core.logbook.RestorePoint;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codecs;
@@ -17,12 +13,16 @@ import dev.tidewater.api.ValueState;
 import dev.tidewater.api.guard.Guard;
 import dev.tidewater.api.guard.Hang;
 import dev.tidewater.core.coordinator.view.StuckView;
+import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.sim.cluster.Janitor;
 import dev.tidewater.sim.cluster.Setup;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -94,14 +94,14 @@ class StaleDecisionsTest {
         long sealedMs;
         try (Scene scene = scene(false)) {
             Janitor.employ(scene.cluster, _ -> {});
-scene.pass(5);
+            scene.pass(5);
             scene.send("key", "good");
             scene.pass(390);
             sealedMs = points(scene).mapToLong(RestorePoint::takenMs).max().orElseThrow();
         }
         try (Scene scene = scene(false)) {
             Janitor.employ(scene.cluster, _ -> {});
-scene.pass(5);
+            scene.pass(5);
             scene.send("key", "good");
             scene.await(() -> scene.world.scheduler().wallMs() >= sealedMs - 600);
             scene.send("key", "timer in 1");
@@ -110,7 +110,8 @@ scene.pass(5);
             scene.send("key", "bad");
             scene.pass(3);
             assertThat(points(scene))
-                    .anyMatch(point -> point.footing(new LaneId(0, 0)).rejections().total() == 1);
+                    .anyMatch(point ->
+                            point.footing(new LaneId(0, 0)).rejections().total() == 1);
 
             lose(scene, end);
 

@@ -1,6 +1,5 @@
 package dev.tidewater.api.guard;
 
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +12,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// What other calls may have left in the way of a stuck input's try. If it hangs beside any of that, it may be a good
 /// input. Nothing shows what an idle thread holds, so that counts too.

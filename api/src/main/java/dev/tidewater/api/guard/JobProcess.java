@@ -1,8 +1,8 @@
 package dev.tidewater.api.guard;
 
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
-import java.util.concurrent.Semaphore;
 
 /// What the threads of one worker share, since their calls share the job's fields, pools and locks.
 public final class JobProcess {

@@ -13,7 +13,8 @@ public final class LoneTry implements AutoCloseable {
     /// In this time the try starts its first tasks, and most good inputs get through.
     private static final Duration SHORTEST = EarlierTasks.SETTLING.plusMillis(500);
     /// A call that waits for its task uses up its time at half the rate.
-    private static final Duration LONGEST = Limits.GENEROUS.time().multipliedBy(2).plusSeconds(5);
+    private static final Duration LONGEST =
+            Limits.GENEROUS.time().multipliedBy(2).plusSeconds(5);
 
     private final Guard guard;
     private final JobProcess process;

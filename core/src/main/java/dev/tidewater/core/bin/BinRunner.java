@@ -1,6 +1,5 @@
 package dev.tidewater.core.bin;
 
-import dev.tidewater.core.ledger.Searches;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.ByteWriter;
@@ -12,6 +11,7 @@ import dev.tidewater.core.bridge.Copies;
 import dev.tidewater.core.bridge.Leftovers;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Rewinds;
+import dev.tidewater.core.ledger.Searches;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;

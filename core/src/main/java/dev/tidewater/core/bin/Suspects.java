@@ -1,11 +1,11 @@
 package dev.tidewater.core.bin;
 
-import dev.tidewater.api.guard.LoneTry;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.guard.Failure;
 import dev.tidewater.api.guard.Hang;
 import dev.tidewater.api.guard.InputId;
 import dev.tidewater.api.guard.LimitExceeded;
+import dev.tidewater.api.guard.LoneTry;
 import dev.tidewater.core.ledger.HungCall;
 import dev.tidewater.core.ledger.Rejection;
 import dev.tidewater.core.ledger.StuckInput;

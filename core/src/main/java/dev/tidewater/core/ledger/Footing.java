@@ -1,6 +1,5 @@
 package dev.tidewater.core.ledger;
 
-import java.util.function.Predicate;
 import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.bridge.Salvage;
 import dev.tidewater.core.log.Offsets;
@@ -9,6 +8,7 @@ import dev.tidewater.core.state.CheckpointId;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -134,10 +134,11 @@ public record Footing(
             List<Rollback.Unsent> unsent,
             @Nullable Kept kept,
             Rollback.@Nullable Announcement announced,
-            Rollback.@Nullable Stop stop, @Nullable StandingOutput standing) {
+            Rollback.@Nullable Stop stop,
+            @Nullable StandingOutput standing) {
         int last = generation + FORGOTTEN_GENERATIONS;
-        Rollback rollback =
-                new Rollback(number, last, passed, doubted, doubtedThroughMs, ceiling, unsent, kept, announced, stop, standing);
+        Rollback rollback = new Rollback(
+                number, last, passed, doubted, doubtedThroughMs, ceiling, unsent, kept, announced, stop, standing);
         return new Footing(last, starts, writers, rewinds.plus(rollback), bridged, rejections.withoutKeyIds());
     }
 

@@ -1,6 +1,5 @@
 package dev.tidewater.core.ledger;
 
-import dev.tidewater.core.log.Offsets;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tidewater.api.guard.InputId;
@@ -17,6 +16,7 @@ import dev.tidewater.core.ledger.LedgerRecord.Scanned;
 import dev.tidewater.core.ledger.LedgerRecord.Summary;
 import dev.tidewater.core.ledger.LedgerRecord.Term;
 import dev.tidewater.core.ledger.LedgerRecord.Unfollow;
+import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
@@ -110,7 +110,8 @@ public final class LaneLedger {
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             Takeover takeover,
 
- @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Searches searches) {}
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Searches searches) {}
 
     private final JobSpec spec;
     private final Widening widening;
@@ -844,8 +845,8 @@ public final class LaneLedger {
     }
 
     public Searches searches() {
- return searches;
-}
+        return searches;
+    }
 
     public StuckInputs stuck() {
         return stuck;
@@ -878,7 +879,8 @@ public final class LaneLedger {
                 waivedBefore,
                 saving,
                 wiring,
-                takeover, searches.equals(Searches.NONE) ? null : searches);
+                takeover,
+                searches.equals(Searches.NONE) ? null : searches);
     }
 
     /// Jumps from any earlier state to a summary's.

@@ -1,6 +1,5 @@
 package dev.tidewater.core.ledger;
 
-import dev.tidewater.core.log.Offsets;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -8,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.bridge.Progress;
+import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;

@@ -1,6 +1,5 @@
 package dev.tidewater.core.ledger;
 
-import java.util.function.Predicate;
 import dev.tidewater.api.guard.InputId;
 import java.util.Collection;
 import java.util.Collections;
@@ -13,6 +12,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -40,7 +40,7 @@ public record Rollback(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Kept kept,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Announcement announced,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Stop stop,
- @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StandingOutput standing) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable StandingOutput standing) {
     /// The time at which all lanes stay for a final savepoint, with what that has to know of the bridges.
     ///
     /// @param copied how far the lane had copied at some earlier moment, if it is a bridge's
@@ -128,6 +128,7 @@ public record Rollback(
                 unsent,
                 kept,
                 announced,
-                stop, standing);
+                stop,
+                standing);
     }
 }

@@ -26,7 +26,7 @@ public record Searches(List<Offsets> stretches) {
 
         Searches known();
 
-        /// @param rollback the number of the last one before the search
+        /// Makes a stretch known that was searched after the rollback with this number.
         void tell(int rollback, Offsets stretch);
     }
 

@@ -152,7 +152,8 @@ public record Widening(Stage stage) {
                                 kept.sent(),
                                 kept.judgesBlocks()),
                 old.announced(),
-                old.stop(), old.standing());
+                old.stop(),
+                old.standing());
     }
 
     List<Long> offsets(List<Long> old) {

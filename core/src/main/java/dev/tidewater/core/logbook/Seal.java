@@ -1,9 +1,9 @@
 package dev.tidewater.core.logbook;
 
-import java.util.stream.Stream;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import java.util.List;
+import java.util.stream.Stream;
 
 /// A cut through the job's logs. While they hold all of its landmarks, every record before its keep offsets derives
 /// from input that is still there.
@@ -20,7 +20,12 @@ public record Seal(PointId id, long takenMs, long ledMs, List<End> ends, List<Si
 
     /// The same, but whole only while these are too.
     public Seal with(Stream<Sighting> more) {
-        return new Seal(id, takenMs, ledMs, ends, Stream.concat(landmarks.stream(), more).distinct().toList());
+        return new Seal(
+                id,
+                takenMs,
+                ledMs,
+                ends,
+                Stream.concat(landmarks.stream(), more).distinct().toList());
     }
 
     @Override

@@ -80,7 +80,8 @@ public record Predecessor(int incarnation, int acceptances, int rollback, Map<In
                                 List.of(),
                                 null,
                                 null,
-                                null, null))
+                                null,
+                                null))
                         .toList());
     }
 

@@ -1,11 +1,11 @@
 package dev.tidewater.core.worker;
 
-import dev.tidewater.api.guard.Guard;
-import dev.tidewater.api.guard.LoneTry;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tidewater.api.guard.Guard;
 import dev.tidewater.api.guard.Hang;
+import dev.tidewater.api.guard.LoneTry;
 import dev.tidewater.core.bridge.SizeLimit;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.OutgrownException;
@@ -154,12 +154,14 @@ public final class Worker implements AutoCloseable {
     /// Does a bounded amount of work, and returns whether there may be more to do at once.
     public boolean doWork() {
         LoneTry.beginCycle(callGuard);
- try {
-        context.account().turnTo(Activity.UPKEEP);
-        boolean worked = runCycle();
-        context.account().turnTo(worked ? Activity.LOG : Activity.IDLE);
-        return worked;
- } finally { LoneTry.endCycle(callGuard); }
+        try {
+            context.account().turnTo(Activity.UPKEEP);
+            boolean worked = runCycle();
+            context.account().turnTo(worked ? Activity.LOG : Activity.IDLE);
+            return worked;
+        } finally {
+            LoneTry.endCycle(callGuard);
+        }
     }
 
     private boolean doStateWork() {

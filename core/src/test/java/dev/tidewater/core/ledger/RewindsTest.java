@@ -57,7 +57,8 @@ class RewindsTest {
                 List.of(),
                 null,
                 null,
-                null, null);
+                null,
+                null);
     }
 
     private static OutputPosition sentAt(long timeMs) {

@@ -127,7 +127,8 @@ class WideningTest {
                 List.of(),
                 kept,
                 new Rollback.Announcement(5, List.of()),
-                null, null);
+                null,
+                null);
         Footing footing = new Footing(
                 4,
                 List.of(new Footing.Start(BIN, at(2, offsets), at(1, offsets))),

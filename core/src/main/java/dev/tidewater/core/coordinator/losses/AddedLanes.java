@@ -55,6 +55,8 @@ final class AddedLanes {
                 .mapToInt(each -> each.ledger().rewinds().rollbackNumber())
                 .reduce(0, Math::max);
         List<Offsets> noDoubts = Collections.nCopies(sinkOffsets.size(), new Offsets(0, 0));
-        return rollback == 0 ? first : first.rolledBack(rollback, null, noDoubts, 0, null, List.of(), null, null, null, null);
+        return rollback == 0
+                ? first
+                : first.rolledBack(rollback, null, noDoubts, 0, null, List.of(), null, null, null, null);
     }
 }

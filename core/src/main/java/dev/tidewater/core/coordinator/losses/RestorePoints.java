@@ -181,8 +181,8 @@ final class RestorePoints {
                 case Hearing(var entry, long sinceMs)
                 when haveWritersRead(sinceMs) ->
                     entry instanceof RestorePoint point ? addRejections(point) : write(entry);
-                case Vouching(var inputs, var point) when inputs.advance() ->
-                    write(point.under(point.seal().with(inputs.landmarks())));
+                case Vouching(var inputs, var point)
+                when inputs.advance() -> write(point.under(point.seal().with(inputs.landmarks())));
                 case Writing(var written) when written.isDone() -> endRound();
                 case Resting _, Asking _, Hearing _, Vouching _, Writing _ -> phase;
             };

@@ -1,12 +1,12 @@
 package dev.tidewater.core.coordinator.losses;
 
-import dev.tidewater.core.ledger.StandingOutput;
 import dev.tidewater.api.graph.Bridging;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.ledger.Kept;
 import dev.tidewater.core.ledger.Rollback;
+import dev.tidewater.core.ledger.StandingOutput;
 import dev.tidewater.core.ledger.Widening;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Log;
@@ -95,7 +95,8 @@ final class Resumption {
                                 .or(() -> JobStart.ofRestored(logbook, damage, lookout.lanes(), remains))
                                 .filter(start -> logbook.descendsFrom(start.id()))
                                 .stream())
-                .filter(each -> lookout.points().hasFirstSeal(each) || !(lacksRejectionsSince(each) || hasStaleSince(each, lookout.lanes())))
+                .filter(each -> lookout.points().hasFirstSeal(each)
+                        || !(lacksRejectionsSince(each) || hasStaleSince(each, lookout.lanes())))
                 .toList();
         this.basis = switch (recovery) {
             case Recovery.GoBack _, Recovery.SetBack _ ->
@@ -185,7 +186,8 @@ final class Resumption {
                                 unsent(stage),
                                 kept != null && lane.ledger().format() >= Formats.SIXTH ? kept.judgingBlocks() : kept,
                                 announcement(lane.id(), footing, present),
-                                basis.stop(lane.id()), standing(lane, present, sinks)),
+                                basis.stop(lane.id()),
+                                standing(lane, present, sinks)),
                 doubted.stream().map(Offsets::to).toList(),
                 holdsCounts()
                         ? sinks.stream().map(sink -> remains.firstFrom(sink, 0)).toList()
@@ -317,8 +319,7 @@ final class Resumption {
         }
         long comparedFrom = Math.min(from, stillDoubtedFrom);
         long listedFrom = Math.clamp(vouchedTo, comparedFrom, from);
-        if (listedFrom < end
-                && mayAbandon(stage)) {
+        if (listedFrom < end && mayAbandon(stage)) {
             abandoned.add(new Outcome.Sent(sink, new Offsets(listedFrom, end)));
         }
         if (comparedFrom < end && (damage.hasGoneBack(sink) || stillDoubtedFrom < end)) {
@@ -328,7 +329,7 @@ final class Resumption {
     }
 
     private boolean mayAbandon(Stage stage) {
- return rejectsAnew || damage.mayChange(stage) || !basis.givenUp().isEmpty();
+        return rejectsAnew || damage.mayChange(stage) || !basis.givenUp().isEmpty();
     }
 
     /// A scan counts nothing among the doubted records, so one that would begin there passes them.

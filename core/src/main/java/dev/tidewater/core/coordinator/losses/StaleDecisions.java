@@ -29,9 +29,8 @@ record StaleDecisions(Damage damage) {
         }
         Takeover takeover = lane.ledger().takeover();
         int stage = lane.id().stage();
-        long fromMs = takeover == null || damage.layout().stage(stage).isAdded()
-                ? Long.MIN_VALUE
-                : takeover.timeMs(stage);
+        long fromMs =
+                takeover == null || damage.layout().stage(stage).isAdded() ? Long.MIN_VALUE : takeover.timeMs(stage);
         return point.footing(lane.id())
                 .rejections()
                 .lacks()

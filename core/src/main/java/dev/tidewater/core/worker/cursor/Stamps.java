@@ -1,7 +1,7 @@
 package dev.tidewater.core.worker.cursor;
 
-import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.api.graph.Rules;
+import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.log.AgreedClock;

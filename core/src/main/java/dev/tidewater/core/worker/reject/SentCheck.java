@@ -1,11 +1,10 @@
 package dev.tidewater.core.worker.reject;
 
-import dev.tidewater.core.ledger.Rollback;
-import org.jspecify.annotations.Nullable;
 import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bin.Suspect;
 import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.LaneId;
@@ -20,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /// Finds whether anything has left a bin that counts on a [Suspect] having succeeded. If so it cannot be rejected.
 final class SentCheck implements AutoCloseable {

@@ -165,8 +165,8 @@ class OutputInDoubtTest {
     }
 
     static OutputInDoubt doubt(MemoryLog log, long end, OutputInDoubt.Sender sender) {
-        Rollback rollback =
-                new Rollback(1, 1, null, List.of(new Offsets(0, end)), TIME_MS, null, List.of(), null, null, null, null);
+        Rollback rollback = new Rollback(
+                1, 1, null, List.of(new Offsets(0, end)), TIME_MS, null, List.of(), null, null, null, null);
         return new OutputInDoubt(log, STAGE, 0, 0, new OutputStart(0, 0, 0), rollback, _ -> 0, sender);
     }
 

@@ -1,6 +1,5 @@
 package dev.tidewater.core.worker.reject;
 
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -24,6 +23,7 @@ import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.worker.WorkerRig;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -111,7 +111,9 @@ class SharedPoolTest {
             runTogether(job, Map.of(tried, () -> {}, other, job.hasBegun::join));
         }
 
-        assertThat(excused).as("a good input is answered, or left to an operator").isEqualTo(parked);
+        assertThat(excused)
+                .as("a good input is answered, or left to an operator")
+                .isEqualTo(parked);
         assertThat(output.containsAll(tried.inputs)).isEqualTo(parked.isEmpty());
     }
 
