@@ -7,4 +7,4 @@
   connection's next bytes until it is Kafka's, and allows 2,048 connections, 64 questions at once, and 2 MiB for each.
 - **Not done.** Several brokers still have neither TLS nor a login. In a trusted network, whoever reaches them can also give `go-on-without`.
 - **Cost.** One more setting for brokers on several machines.
-- **Tests.** `BrokerLaunchTest`, `ListenersTest` and `DoorTest`. The refusal of other machines and the two counts have no test.
+- **Tests.** `BrokerLaunchTest`, `ListenersTest` and `DoorTest`. The refusal of other machines and the two counts have no test. `ListenersTest.severalBrokersCanAskForTlsAndALogin` is expected to fail.

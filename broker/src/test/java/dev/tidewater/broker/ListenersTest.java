@@ -3,6 +3,7 @@ package dev.tidewater.broker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -57,5 +58,11 @@ class ListenersTest {
                 MAP,
                 "BROKER:PLAINTEXT,CONTROLLER:PLAINTEXT,OUTSIDE:SASL_SSL");
         assertThat(firstOf(3, further).prepare()).isNotEmpty();
+    }
+
+    @Test
+    @KnownBug(id = "K2-35", failsWith = "BROKER uses SASL_SSL")
+    void severalBrokersCanAskForTlsAndALogin() throws IOException {
+        assertThat(firstOf(3, Map.of(MAP, "BROKER:SASL_SSL,CONTROLLER:SSL")).prepare()).isNotEmpty();
     }
 }

@@ -13,6 +13,7 @@ import dev.tidewater.api.ValueState;
 import dev.tidewater.api.Windows;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bin.OneBin.Event;
+import dev.tidewater.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -147,6 +148,19 @@ class UpgradedStateTest {
         cells.applyInTurn(Event.of(60, "a", "x"));
         cells.workOff(10_000);
         assertThat(cells.outputs.stream().flatMap(List::stream)).containsExactly("160 a=1 in 60-160");
+    }
+
+    @Test
+    @KnownBug(id = "J-30", failsWith = "the cells of the dropped state")
+    void aDroppedStateLeavesNoCells() {
+        OneBin one = new OneBin(0, 1 << 20, in -> in.process("p", new Recall()).sink("out", Codecs.strings()));
+        one.upgrade(2, 50, in -> in.sink("out", Codecs.strings()), "p");
+        one.applyInTurn(Event.of(10, "a", "private"));
+        assertThat(one.cells.cells).isNotEmpty();
+        one.applyInTurn(Event.of(60, "a", "x"));
+        one.workOff(10_000);
+
+        assertThat(one.cells.cells).as("the cells of the dropped state").isEmpty();
     }
 
     private static Consumer<KeyedStream<String, String>> windows(long sizeMs) {
