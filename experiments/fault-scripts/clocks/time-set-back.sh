@@ -29,4 +29,5 @@ tw set-time-back --yes || shows "there is no way back"
 sleep 20
 windows_close || shows "no window closes"
 [ "$(tw status --json | jq -c .problems)" = "[]" ] || shows "$(tw status)"
+tw verify || shows "verify does not pass the job"
 echo "Windows close again."

@@ -63,6 +63,7 @@ class ListenersTest {
     @Test
     @KnownBug(id = "K2-35", failsWith = "BROKER uses SASL_SSL")
     void severalBrokersCanAskForTlsAndALogin() throws IOException {
-        assertThat(firstOf(3, Map.of(MAP, "BROKER:SASL_SSL,CONTROLLER:SSL")).prepare()).isNotEmpty();
+        assertThat(firstOf(3, Map.of(MAP, "BROKER:SASL_SSL,CONTROLLER:SSL")).prepare())
+                .isNotEmpty();
     }
 }

@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
             "Brings back lanes whose time is in the future, so that their windows close again.",
             "Set the clocks right first. The whole job then goes back to a restore point from before the leap, or to its"
                     + " start if Kafka still has all input, and computes all later results again with corrected times."
-                    + " The command lists the output that may be abandoned. `verify` cannot judge the job from then on."
+                    + " The command lists the output that may be abandoned. From then on `verify` cannot judge a difference."
         })
 final class SetTimeBackCommand extends ClusterAction {
     @Option(names = "--yes", description = "Confirms it. It cannot be undone.")

@@ -20,11 +20,13 @@ class ForeignLedgerRecordTest {
     void aRecordThatNoNodeHasWrittenDecidesNothing() {
         try (Scene scene = new Scene(Setup.standard(2, 1))) {
             scene.pass(10);
-            var drained = new ClusterRecord.Decided(scene.leader().status().term(), new ClusterRecord.Drained("w1", true));
+            var drained =
+                    new ClusterRecord.Decided(scene.leader().status().term(), new ClusterRecord.Drained("w1", true));
             scene.world
                     .brokers()
                     .partition(scene.world.layout().clusterLedger())
-                    .produce(new Stored.Payload(String.valueOf(Formats.FIRST).getBytes(UTF_8), Json.write(drained), Map.of()));
+                    .produce(new Stored.Payload(
+                            String.valueOf(Formats.FIRST).getBytes(UTF_8), Json.write(drained), Map.of()));
             scene.pass(2);
             scene.cluster.coordinators().forEach(Node::kill);
             scene.cluster.coordinators().forEach(Node::start);

@@ -127,7 +127,7 @@ public final class LaneStamps {
         if (!(word instanceof Ruling ruling)) {
             return OptionalLong.of(0);
         }
-        return next.datesItself() ? OptionalLong.of(ruling.timeMs()) : overruled(next, ruling);
+        return next.datesItself() ? OptionalLong.of(ruling.timeMs()) : overruled(next, ruling, stamps);
     }
 
     private static boolean settles(Entry later, Entry doubted, boolean corrects) {
@@ -144,7 +144,9 @@ public final class LaneStamps {
     }
 
     /// It takes the next stamp that the ruling covers and bears out, or else the ruling's time.
-    private OptionalLong overruled(Entry entry, Ruling ruling) {
+    ///
+    /// @param stamps is never asked for a record that it has once passed over
+    public static OptionalLong overruled(Entry entry, Ruling ruling, Search stamps) {
         Predicate<Entry> isBeyond = later -> later.offset() >= ruling.beforeOffset();
         return stamps
                 .firstAfter(

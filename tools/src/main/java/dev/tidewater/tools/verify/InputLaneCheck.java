@@ -8,6 +8,7 @@ import dev.tidewater.core.bridge.FerryFence;
 import dev.tidewater.core.bridge.Leftovers;
 import dev.tidewater.core.ledger.Announcements;
 import dev.tidewater.core.ledger.Rewinds;
+import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
@@ -152,7 +153,8 @@ final class InputLaneCheck {
         try (Logs.Cursor cursor = scope.logs().open(partition, next);
                 SearchAhead forWords = new SearchAhead(scope, partition, marks);
                 SearchAhead forStamps = new SearchAhead(scope, partition, marks);
-                SearchAhead forPeaks = new SearchAhead(scope, partition, marks)) {
+                SearchAhead forPeaks = new SearchAhead(scope, partition, marks);
+                SearchAhead forCeilings = new SearchAhead(scope, partition, marks)) {
             LaneStamps stamps = new LaneStamps(forWords, forStamps, forPeaks);
             while (next < scope.end(partition)) {
                 var records = cursor.poll(Patience.POLL);
@@ -164,7 +166,7 @@ final class InputLaneCheck {
                 }
                 for (ConsumerRecord<byte[], byte[]> record : records) {
                     if (record.offset() < end) {
-                        onRecord(record, stamps);
+                        onRecord(record, stamps, forCeilings);
                     }
                 }
                 next = Math.min(end, cursor.position());
@@ -178,13 +180,22 @@ final class InputLaneCheck {
     }
 
     /// The job has not got past a record that nothing settles. Its stamp then says which output is missing.
-    private long stampMs(ConsumerRecord<byte[], byte[]> record, LaneStamps stamps) {
-        return isBridged
-                ? record.timestamp()
-                : stamps.timestampMs(marks.stampOf(record), reference).orElse(record.timestamp());
+    private long stampMs(ConsumerRecord<byte[], byte[]> record, LaneStamps stamps, SearchAhead forCeilings) {
+        if (isBridged) {
+            return record.timestamp();
+        }
+        LaneStamps.Entry entry = marks.stampOf(record);
+        long stampMs = stamps.timestampMs(entry, reference).orElse(record.timestamp());
+        Rollback.Ceiling ceiling = rollbacks.rewinds().ceilingBelow(stampMs, record.offset());
+        if (ceiling == null) {
+            return stampMs;
+        }
+        // An operator who sets the time back overrules the stamps as the leader would.
+        var ruling = new LaneStamps.Ruling(ceiling.timeMs(), ceiling.beforeOffset());
+        return LaneStamps.overruled(entry, ruling, forCeilings).orElse(ceiling.timeMs());
     }
 
-    private void onRecord(ConsumerRecord<byte[], byte[]> record, LaneStamps stamps) {
+    private void onRecord(ConsumerRecord<byte[], byte[]> record, LaneStamps stamps, SearchAhead forCeilings) {
         for (JobVersion lost; (lost = announcements.pollBefore(record.offset())) != null; ) {
             upgrade(lost);
         }
@@ -202,7 +213,7 @@ final class InputLaneCheck {
         }
         long stampMs = record.offset() >= sourceTimeFrom
                 ? SourceTime.of(control, origin, record.timestamp())
-                : stampMs(record, stamps);
+                : stampMs(record, stamps, forCeilings);
         timeMs = reference.waits() ? timeMs : Math.max(timeMs, stampMs);
         points.onRecord(record.offset(), timeMs);
         if (control instanceof Control.Handoff handoff) {

@@ -90,10 +90,6 @@ record LossCheck(List<Finding> findings, List<Logbook.Accepted> accepted, long s
         String where = losses.stream().map(lost -> lost.partition().toString()).collect(Collectors.joining(", "));
         Instant when = Instant.ofEpochMilli(accepted.wallMs());
         Outcome outcome = accepted.outcome();
-        if (losses.stream().anyMatch(lost -> lost.ceilingMs() != null)) {
-            return "the time of %s was set back at %s, and the reference cannot give those records their new times"
-                    .formatted(where, when);
-        }
         if (outcome == null && losses.stream().allMatch(Sighting::expired)) {
             return "output in %s had expired by %s, so it cannot be compared".formatted(where, when);
         }

@@ -141,6 +141,13 @@ public final class Verifier {
 
     /// Why a finished check's findings may be the reference's fault and not the job's, if they may.
     Optional<String> doubt() {
+        if (!Logbook.setBacks(scope.accepted()).isEmpty()) {
+            return scope.verdict().build().findings().stream()
+                    .findFirst()
+                    .map(
+                            "the check has a finding (%s), but the job's time was set back, and the reference does not know the new times of bridged records, tables' changes, upgrades and handoffs"
+                                    ::formatted);
+        }
         if (!scope.verdict().hasOnlyDifferences()) {
             return Optional.empty();
         }

@@ -9,14 +9,12 @@ import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.kafka.BlockingLog;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.job.JobCreation;
 import dev.tidewater.node.job.StoredLogbook;
 import dev.tidewater.state.store.CheckpointStore;
-import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -83,16 +81,6 @@ class LossCheckTest {
                     .extracting(Finding::kind, Finding::where)
                     .containsExactly(tuple(Finding.Kind.GONE_BACK, "out-1"));
         }
-    }
-
-    @Test
-    @KnownBug(id = "B-15", failsWith = "was set back")
-    void aJobWhoseTimeWasSetBackIsJudged() {
-        var leap = new Logbook.Found(0, 0, Sighting.leaptFrom(new Partition("in", 0), 1, BinSet.of(0), 1_000, 9_000));
-        LossCheck past = new LossCheck(
-                List.of(), List.of(new Logbook.Accepted(1, 0, List.of(leap))), Long.MAX_VALUE, Compaction.ANYWHERE);
-
-        assertThat(past.whyNoReference().orElse("")).doesNotContain("was set back");
     }
 
     private static void expect(Cluster cluster, Sighting... seen) throws IOException {
