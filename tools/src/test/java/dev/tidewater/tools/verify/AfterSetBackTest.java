@@ -121,7 +121,7 @@ class AfterSetBackTest {
                 .history(LANE)
                 .ledger()
                 .footing()
-                .rolledBack(1, none, List.of(none, none), 0, ceiling, List.of(), null, null, null);
+                .rolledBack(1, none, List.of(none, none), 0, ceiling, List.of(), null, null, null, null);
         int channels = run.layout.stage(0).channels().size();
         Cut start = new Cut(0, Collections.nCopies(channels, 0L), Collections.nCopies(channels, 0));
         record(new LedgerRecord.Evicted(1, 1, "a leap"));
