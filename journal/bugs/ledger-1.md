@@ -10,5 +10,5 @@
 - **The second after a seal.** A point takes in the decisions that come while it waits for its writers. If there are any, it now asks for the input's landmarks once more, so that it is whole only while their causes are.
 - **Cost.** Such an acceptance goes back up to one interval between points further. An input that an operator has skipped since the point hangs again if its cause has survived, and needs another `skip`.
 - **Where decisions still stay.** Before format 6, a worker of 0.5.0 would go by those that it had read. With `--keep-state`, a kept checkpoint holds the decisions before it, as it holds the lost input.
-  If no restore point serves at all, later stages keep what they were sent, and so all decisions stay.
+  If no restore point serves at all, later stages keep what they were sent, and so the decisions of the stages that send to them stay. `--give-up` has to name those exchanges.
 - **Tests.** `StaleDecisionsTest`, and `RejectionsTest.aHistoryForgetsTheDecisionsThatAnAcceptanceTakesBack`.

@@ -12,7 +12,9 @@ import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.guard.Guard;
 import dev.tidewater.api.guard.Hang;
+import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.coordinator.view.StuckView;
+import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
@@ -119,6 +121,56 @@ class StaleDecisionsTest {
         }
     }
 
+    /// Kafka loses the timer's event too, which only the kept checkpoint still holds.
+    @Test
+    void soIsOneAfterACheckpointThatIsKept() {
+        try (Scene scene = scene(Setup.standard(1, 1).withCheckpointInterval(100_000), false)) {
+            scene.pass(5);
+            long end = scene.source.end();
+            scene.send("key", "timer in 160");
+            scene.pass(158);
+            scene.send("key", "bad");
+            scene.await(() -> rejected(scene) == 1);
+
+            scene.world.brokers().goBack(scene.source, end);
+            scene.pass(10);
+            scene.acceptLosses(new Recovery.KeepState(Map.of("in-0", end)));
+
+            assertThat(scene.standing()).containsExactly("timer in 160", "fired");
+            assertThat(scene.problems()).isEmpty();
+        }
+    }
+
+    /// The store has lost its restore points, and the job's start serves only its first acceptance.
+    @Test
+    void andSoItIsWithNoRestorePoint() {
+        try (Scene scene = scene(Setup.standard(1, 1).withCheckpointInterval(100_000), false)) {
+            scene.send("other", "good");
+            scene.pass(5);
+            scene.world.brokers().goBack(scene.sink, 0);
+            scene.pass(20);
+            scene.acceptLosses();
+            long end = scene.source.end();
+            scene.send("key", "timer in 160");
+            scene.pass(158);
+            scene.send("key", "bad");
+            scene.await(() -> rejected(scene) == 1);
+
+            scene.cluster.coordinators().getFirst().kill();
+            scene.world
+                    .logbook()
+                    .putBack(scene.world.logbook().entries().stream()
+                            .filter(entry -> !(entry instanceof Logbook.Sealed))
+                            .toList());
+            scene.world.brokers().goBack(scene.source, end);
+            scene.cluster.coordinators().getFirst().start();
+            scene.pass(20);
+            scene.acceptLosses(new Recovery.KeepState(Map.of("in-0", end)));
+
+            assertThat(scene.standing()).containsExactly("good", "timer in 160", "fired");
+        }
+    }
+
     private static Stream<RestorePoint> points(Scene scene) {
         return scene.world.logbook().entries().stream()
                 .filter(RestorePoint.class::isInstance)
@@ -163,8 +215,12 @@ class StaleDecisionsTest {
     }
 
     private Scene scene(boolean isInLaterStage) {
+        return scene(Setup.standard(1, 1), isInLaterStage);
+    }
+
+    private Scene scene(Setup setup, boolean isInLaterStage) {
         JobSpec spec = new JobSpec(1, 4, 1, 1, "secret", Map.of(), Formats.NEWEST);
-        return new Scene(Setup.standard(1, 1), new Layout(Flow.graphOf(new Timing(isInLaterStage), Map.of()), spec));
+        return new Scene(setup, new Layout(Flow.graphOf(new Timing(isInLaterStage), Map.of()), spec));
     }
 
     private final class Timing implements Job, KeyedFunction<String, String, String> {

@@ -148,17 +148,11 @@ final class Resumption {
                 .anyMatch(lane -> stale.existSince(point, lane, Objects.requireNonNull(presents.get(lane.id()))));
     }
 
-    private Footing chosenFooting(Lane lane, Footing present) {
-        Footing footing = basis.footing(lane.id(), present.before(number));
-        RestorePoint point = basis.point();
-        return point == null ? footing : stale.dropFrom(footing, point, lane);
-    }
-
     private Start start(Lane lane) {
         Stage stage = damage.layout().stage(lane.id().stage());
         List<Partition> sinks = stage.sinks(lane.id().index());
         Footing present = Objects.requireNonNull(presents.get(lane.id()));
-        Footing chosen = chosenFooting(lane, present);
+        Footing chosen = stale.dropFrom(basis.footing(lane.id(), present.before(number)), basis.point(), lane);
         Footing footing = new Salvages(number, recovery, basis, damage, points, remains)
                 .of(stage, chosen.bridged())
                 .map(chosen::with)

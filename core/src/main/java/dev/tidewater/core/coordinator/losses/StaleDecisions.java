@@ -4,26 +4,40 @@ import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.ledger.Rejection;
 import dev.tidewater.core.ledger.StuckInput;
+import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.RestorePoint;
+import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.resize.Takeover;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /// Takes back what has been decided about inputs that may have failed only because of lost ones, so that the replay
 /// tries them again. Output before a point's first seal counts on no decisions but the point's own.
 record StaleDecisions(Damage damage) {
     /// Whether there are any, so that the point serves only under its first seal.
     boolean existSince(RestorePoint point, Lane lane, Footing present) {
-        return present.rejections().kept().stream().anyMatch(isStale(point, lane, point.footing(lane.id())));
+        Footing then = point.footing(lane.id());
+        return present.rejections().kept().stream()
+                .anyMatch(then.rejections().lacks().and(isDecidedAnew(lane, then)));
     }
 
     /// Removes them from the footing with which a lane goes on.
-    Footing dropFrom(Footing start, RestorePoint point, Lane lane) {
-        return start.withoutRejections(isStale(point, lane, start));
+    ///
+    /// @param point if it is null, later stages keep what they were sent, and so their senders keep their decisions
+    Footing dropFrom(Footing start, @Nullable RestorePoint point, Lane lane) {
+        if (point != null) {
+            return start.withoutRejections(
+                    point.footing(lane.id()).rejections().lacks().and(isDecidedAnew(lane, start)));
+        }
+        boolean isLast = damage.layout().stage(lane.id().stage()).channels().stream()
+                .noneMatch(Channel.Exchange.class::isInstance);
+        boolean doubtsAll = damage.losses().stream().anyMatch(Sighting::hasGoneBack);
+        return isLast && doubtsAll ? start.withoutRejections(isDecidedAnew(lane, start)) : start;
     }
 
     /// A bin that keeps its state, or has the output of a former layout, cannot decide again on what that holds.
-    private Predicate<Rejection> isStale(RestorePoint point, Lane lane, Footing start) {
+    private Predicate<Rejection> isDecidedAnew(Lane lane, Footing start) {
         if (!concern(lane)) {
             return _ -> false;
         }
@@ -31,11 +45,8 @@ record StaleDecisions(Damage damage) {
         int stage = lane.id().stage();
         long fromMs =
                 takeover == null || damage.layout().stage(stage).isAdded() ? Long.MIN_VALUE : takeover.timeMs(stage);
-        return point.footing(lane.id())
-                .rejections()
-                .lacks()
-                .and(each -> each.input().timeMs() >= fromMs
-                        && each.input().timeMs() > start.of(each.bin()).latestMs());
+        return each -> each.input().timeMs() >= fromMs
+                && each.input().timeMs() > start.of(each.bin()).latestMs();
     }
 
     /// A parked input could otherwise be skipped for a hang that no longer happens.
