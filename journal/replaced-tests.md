@@ -1,7 +1,7 @@
 # The tests that 0.5.0 replaced
 
 A fault test may be replaced only by one as strict, and a second reader has to check that. This is that check, for the tests, invariants and scripts that changed between 0.4.0 (21973102) and bc894ce2.
-It went by the diff. Most classes that were deleted along with their mechanism were compared by the names of their cases alone.
+Later readings follow in the order of their time. It went by the diff. Most classes that were deleted along with their mechanism were compared by the names of their cases alone.
 
 ## Weaker, and restored
 
@@ -42,7 +42,7 @@ For K1-46, the first attempt also held the old rejects to their tenures' cuts. A
 | `GrownTopicTest` | A migrated bridge orders records by stamp. That promises less where stamps go back or are equal, so `migrate` asks first. The test still demands each record once, and the new order. |
 | K1-12's case of size | That limit rejects as before, so the old case would still fail. Its job changes a field, which the manual forbids. `SizeLimitTest` now shows that the limit leaves fields just as an exception does. |
 | `HostingTest`'s hash of a class (K1-24), K2-2, K2-6, K2-7, history-4, K1-37 | They are [assumptions or definitions](fault-model.md), and no fixes. |
-| K2-9 and its script | The leader trims the sinks. The old script deletes a killed job's output by hand, and still shows the bug. The guarantees now list that as an assumption. |
+| K2-9 and its script | The leader trims the sinks. The old script deletes a killed job's output by hand, and still shows the bug. `SinkLossTest` has it as an expected failure again. |
 | `AcceptedLossTest`, `DoubleLossTest` | State drops lost input. The old expectations that remain are tested with `--keep-state`. A record that counted on arrival is answered again if its copy is lost, and its first answer is listed as abandoned. |
 | The tests and scripts of hangs | A bin is parked. No test stands in for a starved thread any more, but a wrong count of its time can now only park. |
 | The tests and scripts of brokers' disks, and appends-3 | A bad or absent disk waits for `go-on-without`, and transactions on a faulty Kafka are refused. |
@@ -53,8 +53,7 @@ For K1-46, the first attempt also held the old rejects to their tenures' cuts. A
 
 - The spare records that `Trimming` leaves in a ledger have no test of their own.
 - On a topic with `LogAppendTime`, `verify` lets a live record's copy be dated over 5 s too early, since a wrong broker's clock looks the same. 0.4.0 did not check those times at all.
-- `all-faults.py`, which is new, now begins no crash after 150 s, since crashes can keep cutting `accept-loss` short. That changes its workload, and it was not run without the limit here.
-  It also excuses the moves and tenures of a ledger that it has itself put back.
+- `all-faults.py` for a while began no crash after 150 s, but crashes go on throughout again. It still excuses the moves and tenures of a ledger that it has itself put back.
 - In `chaos` the bridged topic never expires, since one broker's wrong clock can still delete from it.
 
 ## Whether the new tests see their rules
@@ -155,7 +154,7 @@ These verdicts too come from the diffs. Neither the outside check nor the fault 
 | jobs-25 ends with `JobRestoreTest`'s merge | Sound | It demands the exact counts and timers. No node runs the merged state. |
 | Three refusals of `FlowTest.whatWouldLoseStateIsExplained` | As strict, under a new rule | `UpgradeTest` demands the exact output after a moved operator, another sink and a new stage. The new rule was too wide for [joins with a keyed table](successions.md), which are refused again. |
 | `OneSender` and `ExchangesAreFenced` demand fences only on a writer's own topics | Sound | The layout is the one with which the simulator started that writer, and no claim of the product. |
-| `SummariesAreTrue` and `Ledgers` widen older records | A new rule, but shared | They use the engine's `Widening`, which has no test of its own. Only the checks of output can show a mistake in it. |
+| `SummariesAreTrue` and `Ledgers` widen older records | A new rule, but shared | They use the engine's `Widening`, which has since got `WideningTest`. |
 | `SavepointsEqualReference` skips a stage that the savepoint lacks | Wider than needed | It takes the savepoint's word for which stages the job had. A stage that was left out still fails by its items, unless it has none. |
 | `ForwardsHaveNoGap` uses the key codec in force | As strict | That codec comes from the reference's version. |
 | The ledger topic may have more partitions than the job needs | Sound | An extension adds them before it amends the record, so one that was cut short leaves them. |
@@ -239,7 +238,7 @@ A model that had written none of these changes went by their diffs.
 | `RenumberedBatchTest`'s expected failure for lanes-1 | **Another claim.** It now asserts Kafka's fault. Tidewater's part was to add partitions under running producers, and `JobRestoreTest`, the simulator and the outside check each fail if it does. |
 | `Restoring`'s producers no longer move to added partitions after a resize | As strict, under that rule. A restore still meets partitions that the operator has added, and chains are new. |
 | `all-faults.py` cancels a resize that is late | As strict. The run still fails. |
-| `ClockSetBackTest` | Unchanged, and still an expected failure. It now stands for clocks-3. |
+| `ClockSetBackTest` | Unchanged. It was an expected failure for clocks-3, which has since been fixed. |
 | The tests of helm-2 and stern-1, and `NexmarkJobTest` | Stricter. They demand the exact problem and its end, one more case, and the number of auctions. |
 | `ArchitectureTest` lets resizing use losses | Looser by that one dependency. |
 
@@ -253,6 +252,7 @@ Three checks changed after that.
 | `verify` asks for no copy that a resize's savepoint holds | Sound, though it followed a failure. It passes over copies only up to the last one that the savepoint has from that partition. `SavedCopiesTest` has two cases that must fail. |
 | `OwnJobTest`'s producer has several requests in flight again | As strict. It waits for an added partition's leader, and no assertion was dropped. |
 | The outside check damages a later layout's own ledgers and exchanges | Stricter. It used to take those of the former layout. |
+
 ## A key's owner that is behind, and sinks that are given up
 
 A model that had written neither change read the code, and ran neither check.
@@ -260,7 +260,7 @@ A model that had written neither change read the code, and ran neither check.
 | Check | Verdict |
 |---|---|
 | `SecuredClusterTest` asks for a key until it gets values | As strict about the answer: every reply must name `worker-0`, and empty values fail at once. The wait grows from 3 s to 2 minutes. Null is the documented reply when the owner has not caught up in 3 s, and a worker itself sends it only if it has no copy of the bin. No wrong answer is hidden, but the failures' traces do not say which case occurred. |
-| `going-back/resized` excuses answers to lost input in announced spans | **Looser, by one effect of [splice-4](bugs/splice-4.md).** It excuses only lost input, in the named sink and span, and only from "answered, but not in the state". It prints their number as "unfit", so a pass with any of those shows that open bug. It trusts the command's spans, and checks neither their width nor that `--give-up` named the sink. |
+| `going-back/resized` excuses answers to lost input in announced spans | **Looser, by one effect of [splice-4](bugs/splice-4.md).** It excuses only lost input, in the named sink and span, and only from "answered, but not in the state". It prints their number as "unfit", so a pass with any of those shows it. That bug is fixed since, and the excuse now serves only `--keep-state`. It trusts the command's spans, and checks neither their width nor that `--give-up` named the sink. |
 
 ## The fixes after 0.5.0
 
@@ -273,7 +273,7 @@ A model that had written none of these changes read every changed line of the ex
 | The simulator's `Standing` | Was looser, and is mended. Any record without a count stood. That fails again if its layout has any counts in that sink. |
 | `GapAccepter` | Was looser, since it also accepted gaps that did not exist. It now fails if the topic lacks nothing. It does not check a gap's offsets, but `ForwardsHaveNoGap` still demands a bridge's copy of every record that is left. |
 | `brokers/first-batch` | **Looser after a failure.** It allows two errors of the client, and could pass with nothing confirmed. It now demands half. One run confirmed 5,267 of 5,760. Each confirmed record must still be logged once. |
-| `WholeRun`'s draw | **Narrowed after failures.** It leaves out clocks that are wrong by under 6 s (whole-1), losses after a final savepoint's time (whole-2 and whole-3, which are now fixed), and losses before the first restore point (leads-13). Each has only its case in `WholeRunTest`. |
+| `WholeRun`'s draw | **Narrowed after failures, and still so.** It leaves out clocks that are wrong by under 6 s (whole-1), losses after a final savepoint's time (whole-2 and whole-3), and losses before the first restore point (leads-13). Those four are fixed, and each has only its case in `WholeRunTest`. [Drawing them again](#the-checks-that-were-weakened-before-050) found two more bugs. |
 | `resizes/run`, scene `meddled` | Its final check is the same. It found [lanes-3](bugs/lanes-3.md). For a while it also expected `up` to succeed for the halted job, and again demands a failure that names the partitions. |
 | `going-back/resized` | Stricter about gaps and going back. **Looser** in that a record stands if its bin has no count. |
 | `SavepointsEqualReference`, `TestedSource` | Less independent, since they take a waiting record's time from the engine's own functions. |
@@ -289,3 +289,77 @@ A model that had written none of these changes read every changed line of the ex
 | `OfflineTranslatorTest`, `Restoring`, `ResizeLossTest`, `SharedPoolTest`, `ArchitectureTest` | Stricter. |
 | `ChangeOfLeaderTest`, `DamagedLogTest`, `ClockScene`, `sim/mutations`, and experiments that add `--move-keys` | As strict. They follow the code. |
 | The outside script of [leads-10](bugs/leads-10.md) | As strict. It only adds `--move-keys`. Without that, it found 6 of 1,764 records rejected twice on 0.5.0. With it and the fix, each of 2,111 was rejected once. `SameKafkaTest.aBridgeDoesNotRepeatWhatTheSourceHasRejected` stands for it. |
+
+## The later fixes for 0.6.0, from 03ae479e on
+
+A model that had written none of these changes read every changed line of the existing tests, the simulator, the reference, `verify` and the experiments. It did not read the cases that were only added.
+
+### Looser without need, and mended
+
+| Check | What had been lost | Now |
+|---|---|---|
+| `verify` (`Rollbacks`) | Offsets that were listed as `repeated` also excused a wrong or surplus record. | They excuse only an equal record. `AfterLossTest` has three cases that must fail. |
+| `verify` (`ForwardCheck`), `ForwardsHaveNoGap` | Any copy with a change's place skipped the check of its headers, in any topic. `verify` did not look at the place. | Only a keyed table's copy may have one, with its original's partition, offset and timestamp. |
+| `verify` (`TableRowsCheck`) | A key with a change that might have overtaken another could have any row. | It must have its due row, or that of such a change. |
+| `OneAnswerStands` | It allowed any listed repeat. | An earlier output of the key must lie between the two. That also covers `KeptStateCounts`, which judges the same runs. |
+| `Traffic.malformed`, for seed 7104799 | The change was needed, but it asked the product which noise looks like a copy. A product that took too much for one would have changed its own test. | It goes by the bytes. The seed passes. |
+| `brokers/refused-batch` | It no longer looked at any record's error. | With that check back it failed twice in two runs. Only the transaction that meets the gap is now excused, whose records [time out on a stock Kafka too](bugs/vault-2.md). It passes. |
+| tide-3's case in `WrongClockTest` | It had gained a pause of 10 s before the start. | It passes without. It judges the times only after the clock is set right, but demands every answer and no error, which is stricter. |
+| `KeyedTableTest.anUpgradeLeavesNoJoinWithoutItsRows` | The refusal of `all/row` was gone. | It is back, with its new message. |
+| `TablesAfterLeapTest` | Two leaps of a day were dropped. | They are back, and pass. |
+| `whole-records/run kills` | Nothing, but it had not been run, and met a new refusal before the one that it demands. | It demands both, so `--move-keys` cannot move a compacted sink's keys. It passes. |
+
+### Sound
+
+| Check | Verdict |
+|---|---|
+| `DeposedLeaderTest`'s two cases of a silent replica | As strict about the answer, under a new rule. They demand progress only once Kafka unlists the broker. The wait until then has its own cases, and is an expected failure for ends-2. |
+| `brokers/bad-batch` | It was made gentler after a failure, and is now stricter than at first: the job meets the batch, and no worker is restarted. |
+| `SequenceGapsTest` | Another claim, and a sound one. A broker that reported a gap at once could not know that it will stay. The test demands the exact answer at each step. |
+| `SmallHistoriesTest`, `SurvivorsCount`, `OutputGoesOn`, `going-back/model.py` | As strict, under a new rule. A repeat passes only behind an earlier output of its key. The first and the last now demand the order too. |
+| `AbandonedOutputTest`, `AcceptedLossTest`, `WholeRecordsTest`, `OutputInDoubtTest`, `LostReplacementTest` | As strict. They demand the exact records. |
+| `SalvageTest` | As strict. Its two histories leave the same records, so no count could be right for both unasked. It demands the refusal, and then each count. |
+| `GrownSourceTest`, seed 2 | As strict. The refusal is gone on purpose, and a new case demands right output in its place. |
+| ends-2's case in `BrokerTroubleTest`, vault-3's in `KeyInspectorTest` | Stricter. The first one's stub reports what a real worker does. The second could pass with no answer, and now demands one. |
+| `KeysOfTablesTest` | As strict. Its keys differ by a property, and a new case covers those that differ by spaces. |
+| `JobTracesTest` | Stricter about the text, but it calls the job's class by hand, where the old case used the engine's two paths. |
+| `ReliefTest`, `FinishedRun` | As strict. They follow spare forwarders and rules 6. The same change of rules caused [reading-1](bugs/reading-1.md), which neither could show. |
+| `JobRestoreTest.tablesKeepTheirRowsInOtherTopics` | Stricter by one assertion. The attempt that failed it was not merged. |
+| `going-back/compacted`, `store-power-cut.sh`, `whole-records/run` | As strict. They need input and points to go soon, which now takes `restore-point-reach=0s`. The second passes. |
+| `SavepointsEqualReference`, `Standing`, `WallClockTest`, `ManualsDeploymentTest`, `FirstBatchesTest`, the dashboard's tests, `sim/mutations` | Stricter, or they follow the code. |
+| `InheritedSinksTest`, `KeyedTablesTest`, and the classes of open bugs that were deleted | Their cases have moved. The one about an earlier release's change became a unit test, `LatestRowsTest`. |
+
+### Still looser
+
+| Check | In what |
+|---|---|
+| `GuardTest`'s case of K1-19 | **Another claim.** It demanded that a call is stopped with no watchdog, and would still fail. `CrashTest` demands only the report, but with a heap that is really full. The worker still ends. |
+| `MigratedPastTest`, now in `SavedStartTest` | **Another claim.** `verify` does not pass a migrated job's right output, but says that it cannot judge. It says the same of a wrong value there. |
+| `verify` (`StandingOutput`) | It allows a listed repeat behind an earlier ordinal of its bin, and not only of its key. It does not demand each key's order after a loss. |
+| `experiments/going-back/run.py` | It allows any listed repeat, and has not been run since. `going-back/model.py` has the exact rule. |
+| `HoleAtEndTest` | Its client now appends first, and so knows the brokers' time. `BrokerClockTest` has the case of one that does not. |
+| The simulator's `GoldenTest` | It holds the job's format, so no vector crosses the start of rules 6. |
+| The simulator's `Setup` | Seeds keep their workloads by a reach of 0, so none runs with the default reach of restore points. |
+
+## The checks that were weakened before 0.5.0
+
+| Id | Check | What was done |
+|---|---|---|
+| J-43 | `geofences.sh` | It was run once, and passes: 2,787 top tens, 362,633 trips and all alerts were right, and so was `verify`. |
+| J-44 | `ResizeLossScene` skipped sinks that were given up | **Tightened.** Input from after the last acceptance must count once there, and have one standing answer. That passes. Earlier input is still not judged. |
+| J-44 | `OutputGoesOn` was left out after two accidents | Put back as it was, it failed in 16 of 80 seeds, since it knows only the first accident. **Tightened** instead: every run that keeps state demands one output for each input after its last acceptance. 84 loss seeds pass. |
+| J-44 | `OneAnswerStands`, and the spans in `going-back/resized` | **Still looser.** The first excuses only inputs that it works out itself, which is as the manual says. Nothing checks the width of the spans. |
+| J-45 | Kept state | **Still so.** `WholeRun` has windows, timers and totals, but always goes back. The real scenes still need `standbys=0`. |
+| J-46 | The outside checker | **Still loose** about moves. Its change in 0682250f is sound: it compared the generations of different layouts' bins. |
+| J-47 | Code that is shared with the engine | **Still so.** Only `WholeRun`'s model and the outside scripts work out the right output apart from it. |
+| J-48 | What the simulator leaves out | **Still so,** and a corrupt file is still never one that was copied. Whether seeds 436113 and 4000788 reach their faults was not checked. |
+| J-49 | Five rules without a test | **Still so.** We found no test for any of them. |
+| J-50 | Expected failures that were turned round | K2-9, K1-37 and K1-12 are in the known issues again. The others **still assert another claim,** as the rows above say. To put them back would demand what [the fault model](fault-model.md) rules out, or lift a stated limit. |
+| J-51 | Gentler workloads | `overdue` makes up for the lag in `whole-records`, and J-17 has an expected failure for the idempotent producer. `relay`, `OwnJobTest`, the wipe in `all-faults.py`, `SecuredClusterTest`, `PacerTest`, `StandbysTest` and `StarvedWorkersTest` are **still looser,** and were not put back. |
+| J-52 | `Restoring`'s slower input | **Put back, and it failed** in 4 of 60 seeds. That was [reading-1](bugs/reading-1.md), which is fixed. It still runs in one seed of 50, but as many run it with resizes. |
+| J-52 | Seed 71 in `RestoringTest` | It is back, and passes. |
+| J-52 | Seed 6274 in `SavepointsTest` | It keeps every invariant, but saves no item any more, so it stays out. |
+| J-52 | Checkpoints every 300 s in `ResizeLossTest` | **Put back, and it failed.** The wait is [an expected failure](bugs/J-52.md) now, and the other cases keep 30 s. |
+
+We also let `WholeRun` draw the four events that it leaves out, and 10 of 40 seeds failed. In five, the scene waited in vain for something to lose.
+One had wrong output ([reading-2](bugs/reading-2.md)), and four were refused ([reading-3](bugs/reading-3.md)). The draw stays narrow until those are fixed.

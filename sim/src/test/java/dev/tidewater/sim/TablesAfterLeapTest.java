@@ -77,6 +77,8 @@ class TablesAfterLeapTest {
         "61, 50, 1, 5, false, false",
         "45, 50, 27, 5, false, false",
         "45, 50, 1, 5, false, true",
+        "86400, 50, 1, 5, false, false",
+        "86400, 50, 27, 5, true, false",
         "86400, 50, 27, 5, false, true"
     })
     void theLeapsInputFindsItsChangesAndOtherInputTheRowsOfItsTime(
