@@ -328,6 +328,9 @@ A model that had written none of these changes read every changed line of the ex
 | `going-back/compacted`, `store-power-cut.sh`, `whole-records/run` | As strict. They need input and points to go soon, which now takes `restore-point-reach=0s`. The second passes. |
 | `SavepointsEqualReference`, `Standing`, `WallClockTest`, `ManualsDeploymentTest`, `FirstBatchesTest`, the dashboard's tests, `sim/mutations` | Stricter, or they follow the code. |
 | `InheritedSinksTest`, `KeyedTablesTest`, and the classes of open bugs that were deleted | Their cases have moved. The one about an earlier release's change became a unit test, `LatestRowsTest`. |
+| `ReportedLatencyTest`'s case of dashboard-13 | The old test was wrong. We ran it again: its event was answered in 35 ms. The new one shows the delay in the sink, and has an upper limit too. |
+| The cases of squall-5, witness-5 and J-23 | Stricter. That of witness-5 now undoes the restore first, and the loss for which that is no way out is an expected failure. |
+| `BackendTest`, `SharedPoolTest`, `LatencyInMovesTest`, `StandbysTest` | As strict. Only their helpers changed. |
 
 ### Still looser
 
@@ -337,6 +340,8 @@ A model that had written none of these changes read every changed line of the ex
 | `MigratedPastTest`, now in `SavedStartTest` | **Another claim.** `verify` does not pass a migrated job's right output, but says that it cannot judge. It says the same of a wrong value there. |
 | `verify` (`StandingOutput`) | It allows a listed repeat behind an earlier ordinal of its bin, and not only of its key. It does not demand each key's order after a loss. |
 | `experiments/going-back/run.py` | It allows any listed repeat, and has not been run since. `going-back/model.py` has the exact rule. |
+| `verify`'s doubts | After `set-time-back` any finding, even a doubled record, gives "cannot judge". It used to decline such a job unseen. So does a difference if an input was skipped during the check. Neither passes. |
+| `MemberTest` | Two writers on one thread are reported only if they overlap by more than 2 s, which is a new rule. |
 | `HoleAtEndTest` | Its client now appends first, and so knows the brokers' time. `BrokerClockTest` has the case of one that does not. |
 | The simulator's `GoldenTest` | It holds the job's format, so no vector crosses the start of rules 6. |
 | The simulator's `Setup` | Seeds keep their workloads by a reach of 0, so none runs with the default reach of restore points. |
