@@ -98,6 +98,7 @@ class OwnJobTest {
                         .all()
                         .get();
             }
+            awaitLeader(kafka, new TopicPartition("orders", LANES));
             assertThat(attempt("verify").status()).as("with a changed source").isOne();
         } finally {
             local.destroy();
@@ -135,11 +136,15 @@ class OwnJobTest {
                     .get();
         }
         // Kafka can lose a producer's first batch to a partition whose leader is not ready (KAFKA-15591).
+        awaitLeader(kafka, new TopicPartition(PARCELS, parcelPartitions.get()));
+        parcelPartitions.incrementAndGet();
+    }
+
+    /// The controller confirms a new partition before the broker knows of it.
+    private static void awaitLeader(Map<String, Object> kafka, TopicPartition added) {
         try (var consumer = new KafkaConsumer<>(kafka, new StringDeserializer(), new StringDeserializer())) {
-            TopicPartition added = new TopicPartition(PARCELS, parcelPartitions.get());
             assertThat(consumer.endOffsets(List.of(added))).containsEntry(added, 0L);
         }
-        parcelPartitions.incrementAndGet();
     }
 
     private void upgradeAmidFaults(LocalCluster local) throws IOException {
