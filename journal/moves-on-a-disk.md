@@ -70,3 +70,16 @@ Later, afae25f9 and a build with the fix ran in turn, twice each and with no rec
 So the fix is shown to take work out of the handoffs, and seems to help where processors are short. Whether it mends the full load on a quiet machine is still to be timed.
 
 With the fix, one run had the default partitioning and `synced` durability, at 60,000 events/s and a load of about 75. Scores were at 124 ms when steady, 83 in the control, 71 in the drain and 107 in the rebalance. No sink passed 1.14 times, and `verify` passed.
+
+## At full size
+
+`experiments/move-latency/on-disk RELEASE 250000` ran three times each for 0.5.0 and for 5bebcc61, in turn, on a 32-core machine that ran nothing else. Its host was busy in the first two pairs. Every score came, and no output was compared.
+
+| Pair | Seconds that the processors waited for the host, old and new | Steady p99 of scores, ms | Scores' worst span over steady | The same on three workers, with no move | Fleets' windows, worst span |
+|---|---|---|---|---|---|
+| 1 | 600; 568 | 42; 34 | 3.32x; 1.22x | 4.08x; 2.81x | 1.58x; 1.89x |
+| 2 | 559; 528 | 38; 31 | 1.54x; **14.81x** | 0.99x; 0.95x | 1.52x; 2.36x |
+| 3 | 1; 8 | 14; 16 | 1.40x; 1.37x | 1.22x; 0.99x | 8.12x; 2.45x |
+
+So these runs show no gain. In the one quiet pair both kept the promise for scores, and neither did for the fleets' windows, whose steady p99 was 68 ms in one run and 371 in the other.
+The worst figure is the new code's rebalance, with 455 ms for scores and 1.5 s for alerts. It was not traced, and may be the host's.

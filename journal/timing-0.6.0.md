@@ -8,8 +8,9 @@ Each row has three runs of 0.5.0 (8f96d5ed) and three of the named commit, in tu
 | `bench T1 --set param.partitioning=any` | 30602405 | 256,460; 250,389; 272,631 | 220,116; 213,998; 265,418 | **0.86x** |
 | The same | 62a7f267 | 184,720; 302,896; 283,372 | 264,556; 234,634; 239,427 | **0.84x** |
 | The same, with envelopes of one byte | 91bb6e33 | 263,684; 282,056; 305,170 | 253,259; 235,539; 272,353 | **0.90x** |
+| The same, with spare forwarders | 82400290 | 200,800; 271,611; 251,885 | 251,485; 248,831; 231,322 | 0.99x |
 
-In each of the last three rows, one run waited for the host's processors far more than the others did: the new code's first, and then twice the first of 0.5.0.
+In the second to fourth rows, one run waited for the host's processors far more than the others did: the new code's first, and then twice the first of 0.5.0.
 
 ## The default partitioning
 
