@@ -208,3 +208,12 @@ These entries hold methods and findings more than choices.
 | [0.5.0 timed against 0.4.0](timing-0.5.0.md) | Each run of both releases, in turn, and of Flink. |
 | [One simulated run with every feature](whole-run.md) | It found four bugs where features meet. |
 | [What the fixes of 0.6.0 cost](timing-0.6.0.md) | Each run of both releases, in turn. |
+| [Which holes are no news](accepted-holes.md) | One acceptance covers the holes that the sinks have, and a later hole is still found. |
+| [One log of arrivals](arrival-log.md) | Bridged records that count on arrival keep their partition's order in later stages. |
+| [Clocks in dispute](clocks-in-dispute.md) | What nodes do while they cannot tell whose clock is right. |
+| [A drain with files on a disk](moves-on-a-disk.md) | The copies for new standbys now wait for the handoffs. No gain in latency is proven. |
+| [The order of repeats](order-of-repeats.md) | Output that is sent again keeps its key's order. |
+| [The reach of restore points](reach-of-points.md) | They go back as far as the input does. |
+| [Finding damage while a broker runs](running-damage.md) | A broker reads its logs again, and a job reads a damaged batch from a follower. |
+| [Spare forwarders](spare-forwarders.md) | A second writer forwards a lane's misplaced records while its first bin cannot. |
+| [Tables after a leap](tables-after-a-leap.md) | A leap's changes count before its input. |
