@@ -27,4 +27,8 @@ The test is `WaitingReadTest.aBinWhoseFilesAFullDiskLosesSaysThatItNeedsRoom`.
 The call starts over for as long as no worker has room.
 A call whose first 1,024 reads or 4 MiB do not fit in the cache never gets to wait: that showed with the simulator's cache of 1 MiB, far less than a worker has.
 
+**Failed attempt.** With `BinFiles.readLocal` reading from the store whatever the disk lacks, the test below passed. It was then run on a cluster, in a build that took 10 ms for each such read, as a stand-in for S3.
+A call read 12,000 cells. It had not ended after 70 s, two fifths of the job's other keys got no answer in that time, and `status` named no problem, so the bin was not moved. That is worse than a bin that says why it waits.
+Reading ahead does not help, since the cells lie in the order of their hashes.
+
 `WaitingReadTest.soDoesOneOnANewOwnerThatHasNotCopiedTheFiles` is expected to fail. It shows that the read does not wait for the store.

@@ -73,6 +73,25 @@ class LostUpgradeTest {
     }
 
     @Test
+    void workersFreeTheVersionsThatTheyHaveLeftBehind() {
+        start(Counted.IN_SOURCE);
+        upgrade(2, 5);
+        upgrade(3, 25);
+        upgrade(4, 45);
+        for (String value : List.of("b", "c", "d")) {
+            scene.pass(10);
+            send(value);
+        }
+        scene.pass(30);
+
+        assertThat(output()).containsExactly("a 1", "b 2 v2", "c 3 v3", "d 4 v4");
+        assertThat(scene.cluster.workers().stream()
+                        .flatMap(worker -> worker.threads().stream())
+                        .flatMap(thread -> thread.releaseVersions().stream()))
+                .containsOnly(4);
+    }
+
+    @Test
     void keptStateGetsAVersionThatNoWorkerHadMet() {
         start(Counted.IN_SOURCE);
         Runnable restore = scene.backUpKafka();

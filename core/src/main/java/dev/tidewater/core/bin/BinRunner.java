@@ -157,8 +157,13 @@ public final class BinRunner {
     }
 
     /// Has a later version, with the same stages and channels, run the events and timers from its time on.
-    public void addVersion(JobVersion version, Layout layout) {
-        programs.add(version.number(), version.fromMs(), layout);
+    public void addVersion(JobVersion version, Layout layout, Graph loaded) {
+        programs.add(version.number(), version.fromMs(), layout, loaded);
+    }
+
+    /// Leaves it as if it had been made for a checkpoint of this version. Returns whether it had earlier ones.
+    public boolean dropVersionsBefore(int number) {
+        return programs.dropBefore(number);
     }
 
     /// See [Graph#awaits].

@@ -1,6 +1,7 @@
 package dev.tidewater.core.bin;
 
 import dev.tidewater.api.Partitioning;
+import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
@@ -12,11 +13,13 @@ import org.jspecify.annotations.Nullable;
 /// One lane's program in each version of the job. A version has the same time on every replay of the lane, so cursors
 /// at different places can share these, as long as each adds the versions that it knows before it reaches their times.
 final class Programs {
+    /// @param loaded only keeps what a [dev.tidewater.core.model.VersionLoader] gave from being freed
     private record Timed(
             int number,
             long fromMs,
             Program program,
-            @Nullable Partitioning partitioning) {}
+            @Nullable Partitioning partitioning,
+            Graph loaded) {}
 
     final Step step = new Step();
     final Suspects suspects;
@@ -31,7 +34,7 @@ final class Programs {
         this.suspects = new Suspects(stage, lane, step);
         this.stage = stage.index();
         this.timedChannels = new boolean[stage.channels().size()];
-        add(JobVersion.FIRST, Long.MIN_VALUE, first);
+        add(JobVersion.FIRST, Long.MIN_VALUE, first, first.graph());
     }
 
     Program at(long timeMs) {
@@ -65,11 +68,12 @@ final class Programs {
         return Arrays.stream(versions).anyMatch(version -> version.number() == number);
     }
 
-    void add(int number, long fromMs, Layout layout) {
+    void add(int number, long fromMs, Layout layout, Graph loaded) {
         Program program = new Program(number, layout, layout.stage(stage), step, suspects);
         versions = Stream.concat(
                         Arrays.stream(versions),
-                        Stream.of(new Timed(number, fromMs, program, layout.partitioningOf(layout.stage(stage)))))
+                        Stream.of(
+                                new Timed(number, fromMs, program, layout.partitioningOf(layout.stage(stage)), loaded)))
                 .sorted(Comparator.comparingInt(Timed::number).reversed())
                 .toArray(Timed[]::new);
         isSealing &= program.isSealing();
@@ -77,6 +81,17 @@ final class Programs {
         for (int channel = 0; channel < timedChannels.length; channel++) {
             timedChannels[channel] |= program.isTimed(channel);
         }
+    }
+
+    /// Lets go of the versions between the first and this one. Returns whether there were any.
+    boolean dropBefore(int number) {
+        boolean hasAny = versions.length > 1 && versions[versions.length - 2].number() < number;
+        if (hasAny) {
+            versions = Arrays.stream(versions)
+                    .filter(version -> version.number() >= number || version.number() == JobVersion.FIRST)
+                    .toArray(Timed[]::new);
+        }
+        return hasAny;
     }
 
     /// Whether timers can produce for a channel in any version: those that an event would pass may be another's.

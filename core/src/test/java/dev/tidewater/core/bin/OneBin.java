@@ -108,7 +108,7 @@ final class OneBin {
         JobVersion version = new JobVersion(number, "id", fromMs);
         layout = layout.of(
                 version, new GraphChange(layout.graph(), layoutOf(operators).graph(), Set.of(dropped)).next());
-        runner.addVersion(version, layout);
+        runner.addVersion(version, layout, layout.graph());
     }
 
     /// Applies all that is due by the event's time, and then the event.

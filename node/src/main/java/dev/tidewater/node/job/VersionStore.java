@@ -186,12 +186,19 @@ public final class VersionStore {
     }
 
     private Graph graph(String id, int rules) {
-        return graphs.computeIfAbsent(new Definition(id, rules), _ -> {
-            Recipe recipe = recipe(id);
-            Graph declared = codeOf(recipe, rules).graph(recipe.params());
-            return declared.numbered(Objects.requireNonNullElse(recipe.numbering(), declared.numbering()))
-                    .within(first.wiring().extendedBy(declared));
-        });
+        return graphs.computeIfAbsent(new Definition(id, rules), _ -> define(id, rules));
+    }
+
+    /// Like [#graph], but it loads a later version anew and does not keep it.
+    public Graph unkeptGraph(JobVersion version) {
+        return version.number() == JobVersion.FIRST ? first : define(version.id(), version.rulesIn(job.spec()));
+    }
+
+    private Graph define(String id, int rules) {
+        Recipe recipe = recipe(id);
+        Graph declared = codeOf(recipe, rules).graph(recipe.params());
+        return declared.numbered(Objects.requireNonNullElse(recipe.numbering(), declared.numbering()))
+                .within(first.wiring().extendedBy(declared));
     }
 
     /// Never the instance of another version, whose `define` may have kept its parameters in fields.

@@ -48,7 +48,7 @@ public final class WorkerNode {
                 data,
                 memory,
                 MemoryWatch.start(memory),
-                new BackgroundVersions(cluster.versions().guarded()),
+                new BackgroundVersions(cluster.versions().guarded()::unkeptGraph, System::nanoTime),
                 JobProcess.ofThisJvm(),
                 CpuWatch.start(memory.threads()),
                 restart);

@@ -8,8 +8,11 @@ import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.VersionLoader;
 import dev.tidewater.sim.workload.Editions;
 import dev.tidewater.sim.world.Dice;
+import java.lang.ref.WeakReference;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /// Gives one writer each version of the job a while after it first asks, often too late for that version's time.
@@ -30,5 +33,15 @@ final class SlowVersions implements VersionLoader {
         return readyNs.computeIfAbsent(version.id(), _ -> nowNs + dice.scale(MS, 2 * SECOND)) <= nowNs
                 ? loaded.computeIfAbsent(version, _ -> Editions.of(world.layout(), version))
                 : null;
+    }
+
+    /// Lets go of all versions, and returns the numbers of those that the writer still keeps on the heap.
+    List<Integer> releaseAll() {
+        Map<Integer, WeakReference<Graph>> given = new TreeMap<>();
+        loaded.forEach((version, graph) -> given.put(version.number(), new WeakReference<>(graph)));
+        loaded.clear();
+        System.gc();
+        given.values().removeIf(graph -> graph.get() == null);
+        return List.copyOf(given.keySet());
     }
 }

@@ -28,6 +28,7 @@ public final class WriterThread implements Link {
     private final Writer writer;
     private final Actor actor;
     private final StateBackend backend;
+    private final SlowVersions versions;
     private final Worker worker;
     private final Queue<CoordinatorMessage> inbox = new ArrayDeque<>();
     private @Nullable CoordinatorNode leader;
@@ -47,12 +48,13 @@ public final class WriterThread implements Link {
         SimLog log = world.brokers().connect(actor);
         writer = new Writer(log.producerId(), node.machine().name(), index);
         backend = node.drive().open(writer.id(), actor);
+        versions = new SlowVersions(world, writer.id());
         worker = new Worker(
                 writer,
                 node.site(),
                 isFirst,
                 layout,
-                new SlowVersions(world, writer.id()),
+                versions,
                 world.setup().worker(),
                 log,
                 backend,
@@ -62,6 +64,11 @@ public final class WriterThread implements Link {
         cluster.register(writer.id(), this);
         world.scheduler().note(() -> writer + " starts");
         actor.start(this::dutyCycle);
+    }
+
+    /// See [SlowVersions#releaseAll].
+    public List<Integer> releaseVersions() {
+        return versions.releaseAll();
     }
 
     private long dutyCycle() {

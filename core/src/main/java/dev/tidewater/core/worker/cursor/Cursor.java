@@ -786,6 +786,11 @@ public final class Cursor implements BinCursor, AutoCloseable {
         return upgrades.from(timeMs());
     }
 
+    /// See [Upgrades#onDroppedBefore].
+    public void onVersionsDroppedBefore(int number) {
+        upgrades.onDroppedBefore(number);
+    }
+
     /// See [Upgrades#onKnownToExchanges].
     public void onKnownToExchanges(int version) {
         upgrades.onKnownToExchanges(version);

@@ -22,6 +22,7 @@ final class Upgrades {
 
     private boolean isWaiting;
     private int knownToExchanges = JobVersion.FIRST;
+    private int oldestNeeded = JobVersion.FIRST;
 
     Upgrades(WriterContext context, BinRunner runner, List<JobVersion> known) {
         this.context = context;
@@ -59,16 +60,22 @@ final class Upgrades {
         missing = null;
         isWaiting = false;
         for (JobVersion version : versions) {
-            if (!runner.hasVersion(version.number())) {
+            if (version.number() >= oldestNeeded && !runner.hasVersion(version.number())) {
                 Graph graph = context.versions().find(version);
                 // A writer that lacks the version's sinks or stages is about to read that in its ledger.
                 if (graph != null && context.layout().graph().wiring().covers(graph)) {
-                    runner.addVersion(version, context.layout().of(version, graph));
+                    runner.addVersion(version, context.layout().of(version, graph), graph);
                 } else if (missing == null) {
                     missing = version;
                 }
             }
         }
+    }
+
+    /// Notes that the runner has dropped the versions before this one, which the cursor has left behind.
+    void onDroppedBefore(int number) {
+        oldestNeeded = Math.max(oldestNeeded, number);
+        load();
     }
 
     /// Notes that every exchange has a version. The leader then needs this lane's time for no earlier one.

@@ -51,6 +51,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -340,12 +341,34 @@ public final class LaneWorker implements AutoCloseable {
                     .min()
                     .ifPresent(outlet::onAllSentBefore);
         }
+        if (thoroughly) {
+            dropOldVersions();
+        }
         if (thoroughly && isFollowing()) {
             followerReport.survey();
             if (saver.isIdle() && checkpointer.isIdle()) {
                 repinner.advance();
             }
             prepareToSend();
+        }
+    }
+
+    /// Each has its own static data. A cursor that starts further back after all loads them again.
+    private void dropOldVersions() {
+        List<Cursor> all = Stream.concat(cursors.all().stream(), Stream.ofNullable(spare.cursor()))
+                .toList();
+        if (runner.versionAt(Long.MAX_VALUE) == JobVersion.FIRST || all.stream().anyMatch(Cursor::owesCopies)) {
+            return;
+        }
+        long oldestMs = LongStream.concat(
+                        all.stream().mapToLong(Cursor::frontierMs),
+                        ledger.groups().stream()
+                                .mapToLong(group -> group.status().current().timeMs()))
+                .min()
+                .orElse(0);
+        int oldest = runner.versionAt(Math.max(oldestMs, 0) - 1);
+        if (runner.dropVersionsBefore(oldest)) {
+            all.forEach(cursor -> cursor.onVersionsDroppedBefore(oldest));
         }
     }
 
