@@ -7,4 +7,5 @@
   A summary by an earlier release does not say, so its cuts count as lower bounds.
 - **Not built.** The true count, which no figure claims to be. Marks leave out bins that have a successor, so it would take counts in `Published`, which old checkpoints would still lack. The test that asked for it now asks that the figure is called a lower bound.
 - **Cost.** Five sets of bins in each lane's summary.
-- **Tests.** `SinkScanTest.theHistoryGivesOnlyALowerBoundIfTheSuccessorCannotLoadTheBin`, `HistoryTest.countsStayLowerBoundsThroughHandoffsUntilAnOwnerMarksTheBin`
+- **Tests.** `SinkScanTest.theHistoryGivesOnlyALowerBoundIfTheSuccessorCannotLoadTheBin`, `HistoryTest.countsStayLowerBoundsThroughHandoffsUntilAnOwnerMarksTheBin`.
+  `SinkScanTest.itHasTheTrueCountOnceTheBinHasBeenLoaded` asks for the true count, and is expected to fail.

@@ -16,4 +16,4 @@ Acceptances from before format 6 keep the old rule. `--keep-state` still asks fo
 The stopped job then writes the savepoint again under this release. `ReusedOffsetsTest.aSavepointThatKnowsNothingOfALossIsRefusedIfItCoversLaterOffsets` shows the check.
 
 A restore under another name may come after the saved job has been deleted, resized or replaced. Without its ledgers no program could tell: a savepoint with a lost offset has the same bytes as one whose bridge had copied that far.
-On another Kafka the offsets are not used.
+On another Kafka the offsets are not used. `ReusedOffsetsTest.withoutTheLedgersSuchASavepointPassesOverNoRecord` shows two records passed over, and is expected to fail.

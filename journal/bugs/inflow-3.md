@@ -10,4 +10,4 @@
   - Giving each table its own settled time changes every reader of the log, and savepoints.
 - **Cost.** Those changes are written at least twice. A job whose tables have one delay writes what it wrote before.
 - **What it leaves.** Beyond 32 MiB of waiting changes, the rest waits in the topic as before. So do the changes that a savepoint or `set-time-back` finds waiting, until they have been read again.
-- **Test.** `TwoDelaysTest`
+- **Test.** `TwoDelaysTest`. Its case `andOneBehindMany` has 36 MiB of waiting changes, and is expected to fail.

@@ -12,3 +12,4 @@
 - **Where decisions still stay.** Before format 6, a worker of 0.5.0 would go by those that it had read. With `--keep-state`, a kept checkpoint holds the decisions before it, as it holds the lost input.
   If no restore point serves at all, later stages keep what they were sent, and so the decisions of the stages that send to them stay. `--give-up` has to name those exchanges.
 - **Tests.** `StaleDecisionsTest`, and `RejectionsTest.aHistoryForgetsTheDecisionsThatAnAcceptanceTakesBack`.
+  `StaleDecisionsTest.alsoInAStageThatFeedsAnother` has no restore point, and is expected to fail.

@@ -8,4 +8,4 @@
 - **Not chosen.** One time for each lane, before which nothing is rejected, would need no reading. But it would also refuse a parked input, and one that came during the halt.
 - **Limits.** Output that was lost before any mark counted it has left no trace. If the lane's own ledger has gone back, it may have lost decisions, so the replay is free to make them.
 - **Cost.** One more field in a rollback from format 6 on. In the ten minutes after such an acceptance, a lane's first rejection waits until the doubted records have been read.
-- **Test.** `DoubtedOutputCountsTest`.
+- **Test.** `DoubtedOutputCountsTest`. Its case `norIsAnEventRejectedWhoseOutputNoMarkHadCounted` shows the first limit, and is expected to fail.

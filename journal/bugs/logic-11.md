@@ -9,3 +9,4 @@
 - **What it leaves.** A `StackWalker` and a job's own reflection still see the whole trace. The replay check then stops the bins, as before.
 - **Cost.** Nothing for a job that reads no trace. An exception that the job has printed and then throws has the short trace in the worker's log too.
 - **Test.** `JobTracesTest`. It replaces a case of `ReadersTest`, whose job did not come through a loader.
+  `norDoesOneFromAStackWalkerOrFromReflection` is expected to fail.

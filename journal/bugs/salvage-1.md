@@ -7,3 +7,4 @@
 - **Cost.** An acceptance makes up to forty more small fetches for each hole, to find where it begins.
 - **Limit.** An acceptance by release 0.5.0 has only its offset, and the old rule still holds for it until retention has removed that offset. In a sink, the patrol's first pass replaces it.
 - **Tests.** `SinkLossTest.aHoleOverTheOffsetOfAnAcceptedLossIsReported` and `HoleTest.aHoleInTheInputOverTheOffsetOfAnAcceptedLossIsReported`.
+  Two are expected to fail. `HoleTest.soItIsIfAnEarlierReleaseAcceptedThatLoss` shows the limit in an input, and `SinkLossTest.soIsOneAmongMany` a new hole among over 32 accepted ones.

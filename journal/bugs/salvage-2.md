@@ -9,3 +9,4 @@ The fix of [J-2](J-2.md) caused it, so no release had it.
 - **Cost.** Accepting a loss in a sink takes up to ten seconds longer. The patrol begins only once every node has been upgraded.
 - **Limit.** If the sinks cannot be read within those ten seconds, a hole that the search has missed can take another acceptance.
 - **Tests.** `SinkLossTest.oneAcceptanceFillsAllHoles` and `anUpgradedJobPassesItsOldHolesAndReportsLaterOnes`.
+  `itAlsoReportsOneThatComesBeforeTheLeaderHasReadThatFar` is expected to fail, since a hole that arises ahead of the first pass is only logged.

@@ -5,7 +5,8 @@
 - **Found by** `bench G1` and its variants on an overloaded machine: see [slow workers](../slow-workers.md#results).
 - **How it shows.** The bins were gone after 3 to 10 s. Every output was right.
 - **Cause.** Not traced. A worker must be four times as late as its peers, and each of its bins needs a warm standby. On that machine peers were often 100 ms late, and standbys sometimes over 2 s.
-- **Test.** None, since it shows only by timing. No run was made on a quiet machine.
+- **Test.** `DemotionTest.aSlowWorkerAmongBusyOnesSoonLosesItsBins` is expected to fail, in simulated time. Among peers that are slowed five times, a worker that is slowed forty times still had its bins after 20 s, and was 12 s behind.
+  The peers kept up with their own bins, but about half of all bins had no warm standby. Among peers that are slowed three or four times, it lost its bins within 1.4 s.
 
 ## On a quiet machine
 

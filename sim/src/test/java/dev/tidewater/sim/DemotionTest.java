@@ -11,6 +11,7 @@ import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.cluster.WorkerNode;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Machine;
+import dev.tidewater.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -156,6 +157,23 @@ class DemotionTest {
             scene.feed(20, 100);
         }
         assertThat(demoted()).containsExactly("w1");
+    }
+
+    /// The others are slowed five times, and keep up with their own bins. It is slowed forty times.
+    @Test
+    @KnownBug(id = "slow-1", failsWith = "the slow worker's bins")
+    void aSlowWorkerAmongBusyOnesSoonLosesItsBins() {
+        scene.cluster.workers().stream().skip(1).forEach(worker -> {
+            var _ = worker.machine().throttle(25 * MS);
+            scene.scheduler.runFor(37 * MS);
+        });
+        scene.feed(3, 100);
+
+        var _ = slowDown("processor");
+        scene.feed(3, 100);
+
+        assertThat(status().workers().stream().skip(1)).allMatch(worker -> worker.lagMs() < PROMPT_MS);
+        assertThat(view().bins()).as("the slow worker's bins").isZero();
     }
 
     @Test

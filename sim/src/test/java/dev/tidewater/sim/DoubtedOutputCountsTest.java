@@ -8,8 +8,10 @@ import dev.tidewater.core.coordinator.view.StuckView;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.log.SimPartition;
+import dev.tidewater.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -68,8 +70,27 @@ class DoubtedOutputCountsTest {
         }
     }
 
-    /// The loss begins before any seal that follows the events.
+    /// The sink loses all four answers at once, before a mark has counted them.
+    @Test
+    @KnownBug(id = "ledger-4", failsWith = "the rejects of events that had been answered")
+    void norIsAnEventRejectedWhoseOutputNoMarkHadCounted() {
+        try (Scene scene = halted(Loss.WHOLE_SINK, 0)) {
+            failsAfter = "1";
+            scene.acceptLosses();
+            scene.pass(60);
+
+            assertThat(scene.leader().status().rejected().total())
+                    .as("the rejects of events that had been answered")
+                    .isZero();
+        }
+    }
+
     private Scene halted(Loss loss) {
+        return halted(loss, loss == Loss.WHOLE_SINK ? 12 : 0);
+    }
+
+    /// The loss begins before any seal that follows the events.
+    private Scene halted(Loss loss, int afterSeconds) {
         Setup setup = Setup.standard(1, 1);
         Scene scene = loss == Loss.SINK || loss == Loss.WHOLE_SINK
                 ? new Scene(setup, 1, this::count)
@@ -77,7 +98,7 @@ class DoubtedOutputCountsTest {
         scene.pass(71);
         List.of("a", "b", "c", "d").forEach(value -> scene.send("key", value));
         scene.await(() -> scene.output().size() == 4);
-        scene.pass(loss == Loss.WHOLE_SINK ? 12 : 0);
+        scene.pass(afterSeconds);
         Partition lost = loss == Loss.EXCHANGE ? scene.world.layout().stage(1).partition(0) : scene.sink.name();
         SimPartition partition = scene.world.brokers().partition(lost);
         scene.world.brokers().goBack(partition, loss == Loss.WHOLE_SINK ? 0 : partition.end() - 1);

@@ -7,6 +7,8 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.log.SimPartition;
+import dev.tidewater.testing.KnownBug;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -67,21 +69,42 @@ class HoleTest {
 
     @Test
     void aHoleInTheInputOverTheOffsetOfAnAcceptedLossIsReported() {
+        assertThat(problemsAfterAHoleAt(acceptLostTail()))
+                .anyMatch(problem -> problem.startsWith("in-0 has lost records"));
+    }
+
+    @Test
+    @KnownBug(id = "salvage-1", failsWith = "the hole over an old acceptance")
+    void soItIsIfAnEarlierReleaseAcceptedThatLoss() {
+        long accepted = acceptLostTail();
+        scene.cluster.nodes().forEach(Node::kill);
+        scene.forgetAcceptedRanges();
+        start();
+
+        assertThat(problemsAfterAHoleAt(accepted))
+                .as("the hole over an old acceptance")
+                .anyMatch(problem -> problem.startsWith("in-0 has lost records"));
+    }
+
+    /// Returns the offset that the acceptance names.
+    private long acceptLostTail() {
         long end = scene.source.end();
         IntStream.range(0, 500).forEach(_ -> scene.send("key", "lost"));
         scene.pass(4);
         scene.world.brokers().goBack(scene.source, end);
         scene.pass(10);
         scene.acceptLosses();
-        long accepted = scene.leader().losses().getFirst().offset();
+        return scene.leader().losses().getFirst().offset();
+    }
+
+    private List<String> problemsAfterAHoleAt(long offset) {
         scene.cluster.nodes().forEach(Node::kill);
-        assertThat(scene.source.end()).isLessThan(accepted);
+        assertThat(scene.source.end()).isLessThan(offset);
         IntStream.range(0, 1_000).forEach(_ -> scene.send("key", "new"));
         scene.pass(4);
-        scene.source.loseBetween(accepted, accepted + 1);
+        scene.source.loseBetween(offset, offset + 1);
         start();
-
-        assertThat(scene.problems()).anyMatch(problem -> problem.startsWith("in-0 has lost records"));
+        return scene.problems();
     }
 
     @Test

@@ -30,6 +30,7 @@ import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Scheduler;
+import dev.tidewater.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -273,15 +274,8 @@ class KeyedTablesTest {
 
     @Test
     void soDoesOneThatHasStoppedInItsHistory() {
-        JobSpec spec = new JobSpec(1, 4, 1, 2, "secret", Map.of("rows", List.of(0L)))
-                .withHistoryEnds(Map.of("rows", List.of(3L)));
-        Layout layout = new Layout(Flow.graphOf(new Mirroring("job"), Map.of()), spec);
-        World world = World.of(layout, Setup.standard(2, 1), new Scheduler(null), new Dice(1));
+        World world = withDeletionHeldInHistory();
         SimPartition rows = topic(world, "rows");
-        send(world, "rows", "k", "first", 0);
-        rows.holdAt(rows.end());
-        rows.produce(new Stored.Payload("k".getBytes(UTF_8), null, Map.of()));
-        send(world, "rows", "other", "second", 0);
         Cluster cluster = new Cluster(world);
         world.scheduler().runFor(30 * SECOND);
         cluster.nodes().forEach(Node::kill);
@@ -296,6 +290,37 @@ class KeyedTablesTest {
         world.scheduler().runFor(10 * SECOND);
         assertThat(output(world)).containsExactly("first", "second");
         cluster.nodes().forEach(Node::kill);
+    }
+
+    @Test
+    @KnownBug(id = "inflow-4", failsWith = "[\"first\", \"second\"]")
+    void andOneWhoseOnlyPassOverItsHistoryOutlastsATombstone() {
+        World world = withDeletionHeldInHistory();
+        world.brokers().cleanups.put("rows", new Cleanup(true, 60_000));
+        SimPartition rows = topic(world, "rows");
+        Cluster cluster = new Cluster(world);
+        world.scheduler().runFor(120 * SECOND);
+        Cleaner.compactSink(rows, rows.end());
+        rows.release();
+        world.scheduler().runFor(60 * SECOND);
+
+        assertThat(output(world)).containsExactly("first");
+        assertThat(requireNonNull(cluster.leader()).gaps().accept("rows")).hasSize(1);
+        cluster.nodes().forEach(Node::kill);
+    }
+
+    /// A history has a row, its deletion and another row. Readers get only the first until `rows` is released.
+    private static World withDeletionHeldInHistory() {
+        JobSpec spec = new JobSpec(1, 4, 1, 2, "secret", Map.of("rows", List.of(0L)))
+                .withHistoryEnds(Map.of("rows", List.of(3L)));
+        Layout layout = new Layout(Flow.graphOf(new Mirroring("job"), Map.of()), spec);
+        World world = World.of(layout, Setup.standard(2, 1), new Scheduler(null), new Dice(1));
+        SimPartition rows = topic(world, "rows");
+        send(world, "rows", "k", "first", 0);
+        rows.holdAt(rows.end());
+        rows.produce(new Stored.Payload("k".getBytes(UTF_8), null, Map.of()));
+        send(world, "rows", "other", "second", 0);
+        return world;
     }
 
     @ParameterizedTest

@@ -6,14 +6,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.BridgeTime;
+import dev.tidewater.api.Flow;
+import dev.tidewater.api.KeyedStream;
 import dev.tidewater.core.coordinator.losses.Recovery.KeepState;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Reuse;
 import dev.tidewater.core.savepoint.Allowances;
+import dev.tidewater.core.savepoint.RestoreRefusedException;
 import dev.tidewater.core.savepoint.Succession;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.world.Scheduler;
+import dev.tidewater.state.savepoint.Savepoint;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -63,6 +69,30 @@ class ReusedOffsetsTest {
         }
     }
 
+    /// The job keeps the format of release 0.5.0, and the restore finds none of its ledgers. A refusal would do too.
+    @Test
+    @KnownBug(id = "backup-1", failsWith = "the answers at the freed offsets")
+    void withoutTheLedgersSuchASavepointPassesOverNoRecord() throws IOException {
+        try (Shop shop = Shop.heldAt(Formats.FIFTH, ReusedOffsetsTest::bridge)) {
+            send(shop, "a", "lost", "lost");
+            loseFrom(shop, 1);
+            Savepoint savepoint = shop.stop();
+            try {
+                savepoint.succession(shop.kafka().layout().spec(), Set.of("in")).demandLossesKnown(Map::of);
+                shop.restore(savepoint, shop.kafka(), Allowances.NONE);
+            } catch (RestoreRefusedException refusal) {
+                assertThat(refusal).hasMessageContaining("loss");
+                return;
+            }
+            send(shop, "new", "new", "later");
+
+            assertThat(answersTo(shop, "later")).hasSize(1);
+            assertThat(answersTo(shop, "new"))
+                    .as("the answers at the freed offsets")
+                    .containsExactly("new 4", "new 5");
+        }
+    }
+
     @Test
     void aBridgeThatCopiesAllAgainBeginsBeforeTheJobsFirstOffset() throws IOException {
         try (Shop shop = bridged()) {
@@ -108,7 +138,11 @@ class ReusedOffsetsTest {
     }
 
     private static Shop bridged() {
-        return new Shop(1, flow -> flow.bridge("in", TEXT, TEXT, BridgeTime.arrival()));
+        return new Shop(1, ReusedOffsetsTest::bridge);
+    }
+
+    private static KeyedStream<String, String> bridge(Flow flow) {
+        return flow.bridge("in", TEXT, TEXT, BridgeTime.arrival());
     }
 
     private static SimPartition input(Shop shop) {

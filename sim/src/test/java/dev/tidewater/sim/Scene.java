@@ -17,6 +17,8 @@ import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Sighting;
+import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
@@ -198,6 +200,25 @@ final class Scene implements AutoCloseable {
                 })
                 .toList();
         return () -> restores.forEach(Runnable::run);
+    }
+
+    /// Leaves the logbook's acceptances as release 0.5.0 wrote them, with no ranges of holes. No leader may be running.
+    void forgetAcceptedRanges() {
+        world.logbook()
+                .putBack(world.logbook().entries().stream()
+                        .map(entry -> entry instanceof Logbook.Accepted each ? withoutRanges(each) : entry)
+                        .toList());
+    }
+
+    private static Logbook.Entry withoutRanges(Logbook.Accepted accepted) {
+        List<Logbook.Found> losses = accepted.losses().stream()
+                .map(found -> new Logbook.Found(
+                        found.acceptances(),
+                        found.wallMs(),
+                        new Sighting(found.lost().partition(), found.lost().landmark())))
+                .toList();
+        return new Logbook.Accepted(
+                accepted.number(), accepted.wallMs(), losses, accepted.wentBackTo(), accepted.outcome());
     }
 
     /// Retention removes all that the sinks hold.

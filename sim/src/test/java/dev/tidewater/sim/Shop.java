@@ -46,6 +46,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -101,10 +102,20 @@ final class Shop implements AutoCloseable {
 
     /// For a job that was created with a format, and finds a record in some of its topics when it starts.
     Shop(int lanes, Graph graph, int format, Map<String, Stored.Payload> found) {
+        this(lanes, graph, format, found, _ -> {});
+    }
+
+    /// One lane, in a job that keeps an earlier format.
+    static Shop heldAt(int format, Reading reading) {
+        return new Shop(1, graphOf(reading), format, Map.of(), Cluster::holdFormat);
+    }
+
+    private Shop(int lanes, Graph graph, int format, Map<String, Stored.Payload> found, Consumer<Cluster> prepare) {
         World world = kafkaFor(new Layout(graph, specOf(lanes, startsOf(graph), format)));
         found.forEach((topic, record) -> first(world, topic).produce(record));
         Ledgers seen = new Ledgers(world.layout(), world.brokers(), scheduler);
         cluster = new Cluster(world);
+        prepare.accept(cluster);
         offline = new Offline(cluster, seen);
         scheduler.every(50 * Scheduler.MS, () -> {
             if (doesChores) {

@@ -173,6 +173,85 @@ class SinkLossTest {
         }
     }
 
+    /// The hole comes after the upgrade, ahead of the patrol's first pass.
+    @Test
+    @KnownBug(id = "salvage-2", failsWith = "the new hole in inherited output")
+    void itAlsoReportsOneThatComesBeforeTheLeaderHasReadThatFar() {
+        try (Scene old = Scene.bridged(Setup.standard(1, 1), Formats.FIFTH)) {
+            old.cluster.holdFormat();
+            old.pass(15);
+            IntStream.range(0, 11_000).forEach(_ -> old.send("key", "old"));
+            old.pass(30);
+            old.cluster.nodes().forEach(Node::kill);
+            old.cluster.releaseFormat();
+            old.cluster.nodes().forEach(Node::start);
+            old.await(() -> old.world.logbook().entries().stream().anyMatch(Logbook.Gaps.class::isInstance));
+
+            old.sink.loseBetween(10_000, 10_001);
+            old.pass(140);
+
+            assertThat(old.leader().losses())
+                    .as("the new hole in inherited output")
+                    .extracting(Loss::offset)
+                    .containsExactly(10_000L);
+        }
+    }
+
+    @Test
+    void aNewHoleAmongAFewAcceptedOnesIsReported() {
+        assertThat(problemsAfterANewHoleAmong(30)).anyMatch(each -> each.startsWith("out-0 has lost records"));
+    }
+
+    @Test
+    @KnownBug(id = "salvage-1", failsWith = "the new hole among accepted ones")
+    void soIsOneAmongMany() {
+        assertThat(problemsAfterANewHoleAmong(40))
+                .as("the new hole among accepted ones")
+                .anyMatch(each -> each.startsWith("out-0 has lost records"));
+    }
+
+    private List<String> problemsAfterANewHoleAmong(int accepted) {
+        long from = scene.sink.end();
+        IntStream.range(0, 200).forEach(key -> scene.send("key" + key, "more"));
+        scene.pass(10);
+        restart(() -> IntStream.range(0, accepted)
+                .forEach(hole -> scene.sink.loseBetween(from + 4L * hole, from + 4L * hole + 1)));
+        scene.acceptLosses();
+        scene.pass(70);
+        assertThat(scene.problems()).isEmpty();
+        scene.sink.loseBetween(from + 42, from + 43);
+        scene.pass(140);
+        return scene.problems();
+    }
+
+    @Test
+    void theFirstPassUncoversAnOffsetWhoseLossAnEarlierReleaseAccepted() {
+        try (Scene old = Scene.bridged(Setup.standard(1, 1), Formats.FIFTH)) {
+            old.cluster.holdFormat();
+            old.pass(15);
+            old.send("key", "a");
+            old.pass(10);
+            long from = old.sink.end();
+            old.send("key", "b");
+            old.pass(10);
+            old.world.brokers().goBack(old.sink, from);
+            old.pass(10);
+            old.acceptLosses();
+            long to = old.sink.end();
+            old.send("key", "c");
+            old.pass(10);
+            old.cluster.nodes().forEach(Node::kill);
+            old.forgetAcceptedRanges();
+            old.cluster.releaseFormat();
+            old.cluster.nodes().forEach(Node::start);
+            old.pass(140);
+            assertThat(old.problems()).isEmpty();
+            old.sink.loseBetween(from, to);
+            old.pass(140);
+            assertThat(old.problems()).anyMatch(each -> each.startsWith("out-0 has lost records"));
+        }
+    }
+
     @Test
     @KnownBug(id = "K2-9", failsWith = "[\"a 1\", \"b 2\", \"b 2\"]")
     void aKilledJobRepeatsNothingThoughItsLastOutputWasDeleted() {

@@ -7,6 +7,7 @@ import dev.tidewater.api.Context;
 import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.KeyedFunction;
+import dev.tidewater.api.KeyedStream;
 import dev.tidewater.api.Params;
 import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
@@ -22,8 +23,10 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.sim.cluster.Janitor;
 import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -38,6 +41,7 @@ class StaleDecisionsTest {
     private final Guard guard = Guard.ofThisThread();
     private boolean hangs;
     private boolean isMended;
+    private boolean feedsAnotherStage;
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -144,6 +148,19 @@ class StaleDecisionsTest {
     /// The store has lost its restore points, and the job's start serves only its first acceptance.
     @Test
     void andSoItIsWithNoRestorePoint() {
+        assertThat(standingWithNoRestorePoint()).containsExactly("good", "timer in 160", "fired");
+    }
+
+    @Test
+    @KnownBug(id = "ledger-1", failsWith = "the answers that passed through the later stage")
+    void alsoInAStageThatFeedsAnother() {
+        feedsAnotherStage = true;
+        assertThat(standingWithNoRestorePoint())
+                .as("the answers that passed through the later stage")
+                .contains("fired");
+    }
+
+    private List<String> standingWithNoRestorePoint() {
         try (Scene scene = scene(Setup.standard(1, 1).withCheckpointInterval(100_000), false)) {
             scene.send("other", "good");
             scene.pass(5);
@@ -165,9 +182,10 @@ class StaleDecisionsTest {
             scene.world.brokers().goBack(scene.source, end);
             scene.cluster.coordinators().getFirst().start();
             scene.pass(20);
-            scene.acceptLosses(new Recovery.KeepState(Map.of("in-0", end)));
-
-            assertThat(scene.standing()).containsExactly("good", "timer in 160", "fired");
+            Set<String> givenUp =
+                    feedsAnotherStage ? Set.of(scene.world.layout().stage(1).topic()) : Set.of();
+            scene.acceptLosses(new Recovery.KeepState(Map.of("in-0", end), givenUp));
+            return scene.standing();
         }
     }
 
@@ -238,9 +256,12 @@ class StaleDecisionsTest {
         @Override
         public void define(Flow flow, Params params) {
             var events = flow.source("in", Codecs.strings(), Codecs.strings());
-            (isInLaterStage ? events.keyBy("again", _ -> "all", Codecs.strings(), Codecs.strings()) : events)
-                    .process("time", this)
-                    .sink("out", Codecs.strings());
+            var answers = (isInLaterStage ? rekeyed(events) : events).process("time", this);
+            (feedsAnotherStage ? rekeyed(answers) : answers).sink("out", Codecs.strings());
+        }
+
+        private static KeyedStream<String, String> rekeyed(KeyedStream<String, String> stream) {
+            return stream.keyBy("again", _ -> "all", Codecs.strings(), Codecs.strings());
         }
 
         @Override

@@ -28,17 +28,21 @@ import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Scheduler;
+import dev.tidewater.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -47,23 +51,27 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Tag("slow")
 class TablesAfterLeapTest {
     private static final Codec<String> TEXT = Codecs.strings();
-    private static final int LEAP_FROM = 40;
     private static final int MENDED_FOR = 8;
 
-    private record Looking(String name, int delay) implements Job {
+    private record Looking(String name, int delay, boolean hasKeyedTable) implements Job {
         @Override
         public void define(Flow flow, Params params) {
             var shared = flow.sharedTable("shared", TEXT, TEXT, Duration.ofSeconds(delay));
-            var keyed = flow.keyedTable("keyed", TEXT, TEXT, TableTime.loadedFirst());
             var in = flow.source("in", TEXT, TEXT);
             in.mapWith("look", shared, (second, rows) -> second + " " + rows.getOrDefault("last", "-1"))
                     .sink("shared-out", TEXT);
-            flow.leftJoin("join", in.byKey(TEXT), keyed, (second, row) -> second + " " + (row == null ? "-1" : row))
-                    .sink("keyed-out", TEXT);
+            if (hasKeyedTable) {
+                var keyed = flow.keyedTable("keyed", TEXT, TEXT, TableTime.loadedFirst());
+                flow.leftJoin("join", in.byKey(TEXT), keyed, (second, row) -> second + " " + (row == null ? "-1" : row))
+                        .sink("keyed-out", TEXT);
+            }
         }
     }
 
     private World world;
+    private int leapFrom = 40;
+    private boolean hasKeyedTable = true;
+    private boolean expiresFirstInput;
     private int second;
     private boolean isQuiet;
     private final NavigableSet<Integer> changed = new TreeSet<>();
@@ -83,22 +91,65 @@ class TablesAfterLeapTest {
     })
     void theLeapsInputFindsItsChangesAndOtherInputTheRowsOfItsTime(
             int leap, int lasts, int inputEvery, int delay, boolean isStampedByBroker, boolean isCutShort) {
+        leapAndCheck(leap, lasts, at -> at % inputEvery == 0, delay, isStampedByBroker, isCutShort);
+    }
+
+    @Test
+    void soTheyDoWithTheDefaultDelayIfAllSourcesWereSilent() {
+        leapWithSilence(5);
+    }
+
+    @Test
+    @KnownBug(id = "keel-2", failsWith = "the row of input 148 in shared-out")
+    void andWithALongerOne() {
+        leapWithSilence(30);
+    }
+
+    /// No input comes for 45 s, which is the leap's size. A keyed table's changes would be input too.
+    private void leapWithSilence(int delay) {
+        hasKeyedTable = false;
+        leapAndCheck(45, 100, at -> at < 60 || at >= 105, delay, false, false);
+    }
+
+    @Test
+    void soTheyDoFromARestorePointThatIsJustBeforeTheLeapsEnd() {
+        leapWithOnePoint(46);
+    }
+
+    @Test
+    @KnownBug(id = "keel-2", failsWith = "in keyed-out")
+    void andFromOneAtItsEnd() {
+        leapWithOnePoint(40);
+    }
+
+    /// The first input has expired, so the job can go back only to a point from the leap's first seconds.
+    private void leapWithOnePoint(int lasts) {
+        leapFrom = 55;
+        expiresFirstInput = true;
+        leapAndCheck(45, lasts, _ -> true, 5, false, false);
+    }
+
+    private void leapAndCheck(
+            int leap, int lasts, IntPredicate hasInput, int delay, boolean isStampedByBroker, boolean isCutShort) {
         JobSpec spec =
                 new JobSpec(1, 4, 1, 2, "secret", Map.of("keyed", List.of(0L))).loading(Map.of("keyed", List.of(0L)));
-        Layout layout = new Layout(Flow.graphOf(new Looking("job", delay), Map.of()), spec);
+        Layout layout = new Layout(Flow.graphOf(new Looking("job", delay, hasKeyedTable), Map.of()), spec);
         world = World.of(layout, Setup.standard(2, 1), new Scheduler(null), new Dice(1));
         Stream.of("shared", "keyed")
                 .forEach(name -> topic(name).setProducersClock(isStampedByBroker ? null : trueMs -> trueMs));
         Cluster cluster = new Cluster(world);
         world.scheduler().runFor(3 * SECOND);
 
-        run(LEAP_FROM, inputEvery);
+        run(leapFrom, hasInput);
         world.scheduler().stepWallClocks(leap * 1_000L);
-        run(lasts, inputEvery);
+        run(lasts, hasInput);
         world.scheduler().stepWallClocks(-leap * 1_000L);
         send("in", second);
         isQuiet = isCutShort && leap < 100; // A later change would hide a stale row.
-        run(MENDED_FOR, Integer.MAX_VALUE);
+        run(MENDED_FOR, _ -> false);
+        if (expiresFirstInput) {
+            topic("in").trim(1);
+        }
         int command = second;
         var accepted =
                 requireNonNull(cluster.leader()).setTimeBack(world.scheduler().wallMs(), firstAhead(), Set.of());
@@ -111,26 +162,29 @@ class TablesAfterLeapTest {
             cluster.leaders().getFirst().kill();
             world.scheduler().runFor(SECOND - Math.floorMod(world.scheduler().nowNs(), SECOND));
             second++;
-            run(10, Integer.MAX_VALUE);
+            run(10, _ -> false);
             command = second;
             accepted = requireNonNull(cluster.leader()).acceptLosses(Recovery.GO_BACK);
         }
-        int lastChange = leap > 100 ? LEAP_FROM + lasts : command + 1;
+        int lastChange = leap > 100 ? leapFrom + lasts : command + 1;
         int done = command;
         isQuiet = false;
-        run(2 * delay + 20, 1);
+        run(2 * delay + 20, _ -> true);
         world.scheduler().runFor(10 * SECOND);
 
         assertThat(accepted).isCompleted();
-        Map<String, Integer> delays = Map.of("shared-out", delay, "keyed-out", 1);
+        Map<String, Integer> delays = new LinkedHashMap<>(Map.of("shared-out", delay));
+        if (hasKeyedTable) {
+            delays.put("keyed-out", 1);
+        }
         delays.forEach((sink, lag) -> {
             Map<Integer, List<Integer>> rows = rowsIn(sink);
             assertThat(rows.keySet()).containsExactlyInAnyOrderElementsOf(Set.copyOf(sent));
             rows.forEach((input, answers) -> {
                 var standing = assertThat(answers.getLast()).as("the row of input %d in %s", input, sink);
-                if (input < LEAP_FROM) {
+                if (input < leapFrom) {
                     standing.isEqualTo(answers.getFirst());
-                } else if (input <= LEAP_FROM + lasts) {
+                } else if (input <= leapFrom + lasts) {
                     standing.isBetween(input - lag, lastChange);
                 } else if (input > done + lag) {
                     standing.isBetween(requireNonNull(changed.floor(input - lag - 1)), input - lag);
@@ -142,14 +196,14 @@ class TablesAfterLeapTest {
         cluster.nodes().forEach(Node::kill);
     }
 
-    private void run(int seconds, int inputEvery) {
+    private void run(int seconds, IntPredicate hasInput) {
         for (int until = second + seconds; second < until; second++) {
             if (!isQuiet) {
                 send("shared", second);
                 send("keyed", second);
                 changed.add(second);
             }
-            if (second % inputEvery == 0) {
+            if (hasInput.test(second)) {
                 send("in", second);
             }
             world.scheduler().runFor(SECOND);

@@ -23,6 +23,7 @@ import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Scheduler;
+import dev.tidewater.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +32,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -59,9 +61,7 @@ class TwoDelaysTest {
     @ValueSource(longs = {1, 2, 3, 4})
     void eachChangeTakesEffectAtItsTimeThroughChangesOfLeader(long seed) {
         Dice dice = new Dice(seed);
-        Layout layout =
-                new Layout(Flow.graphOf(new Reading("job"), Map.of()), new JobSpec(1, 4, 1, 2, "secret", Map.of()));
-        world = World.of(layout, Setup.standard(2, 1), new Scheduler(null), dice.split());
+        world = worldOf(dice.split());
         NavigableMap<Long, String> slow = new TreeMap<>(Map.of(0L, "first"));
         NavigableMap<Long, String> quick = new TreeMap<>(slow);
         write("slow", "first");
@@ -81,22 +81,75 @@ class TwoDelaysTest {
                 world.scheduler().runFor(dice.between(300, 900) * MS);
             }
             Cleaner.compact(topic("slow"));
-            for (Node coordinator : cluster.coordinators()) {
-                coordinator.kill();
-                coordinator.start();
-            }
+            restartCoordinators(cluster);
             world.scheduler().runFor(10 * SECOND);
         }
         world.scheduler().runFor(20 * SECOND);
 
-        assertThat(topic("out").records().stream()
-                        .map(record ->
-                                new String(requireNonNull(record.payload().value()), UTF_8)))
+        assertThat(answers())
                 .containsExactlyElementsOf(probedMs.stream()
                         .map(ms -> requireNonNull(slow.floorEntry(ms)).getValue() + " "
                                 + requireNonNull(quick.floorEntry(ms)).getValue())
                         .toList());
         cluster.nodes().forEach(Node::kill);
+    }
+
+    @Test
+    void soDoesOneBehindSomeMegabytesThatAreNotDueYet() {
+        assertThat(answersBehind(4)).containsExactly("second null");
+    }
+
+    @Test
+    @KnownBug(id = "inflow-3", failsWith = "the answer while the replaced value counts")
+    void andOneBehindMany() {
+        assertThat(answersBehind(36))
+                .as("the answer while the replaced value counts")
+                .containsExactly("second null");
+    }
+
+    /// Other rows change by so many mebibytes. Then a value is written that lasts for four seconds.
+    private List<String> answersBehind(int mebibytes) {
+        world = worldOf(new Dice(1));
+        write("slow", "first");
+        var _ = topic("quick");
+        Cluster cluster = new Cluster(world);
+        world.scheduler().runFor(15 * SECOND);
+        for (int row = 0; row < mebibytes; row++) {
+            byte[] large = (row + "x".repeat(1 << 20)).getBytes(UTF_8);
+            topic("slow").produce(new Stored.Payload(("other" + row % 4).getBytes(UTF_8), large, Map.of()));
+            world.scheduler().runFor(300 * MS);
+        }
+        world.scheduler().runFor(2 * SECOND);
+        long dueMs = dueAt(write("slow", "second"), LONG_MS);
+        world.scheduler().runFor(4 * SECOND);
+        write("slow", "third");
+        world.scheduler().runFor(10 * SECOND);
+        Cleaner.compact(topic("slow"));
+        restartCoordinators(cluster);
+        world.scheduler().runFor((dueMs + 1_000 - world.scheduler().wallMs()) * MS);
+        write("probes", "");
+        world.scheduler().runFor(10 * SECOND);
+        cluster.nodes().forEach(Node::kill);
+        return answers();
+    }
+
+    private static World worldOf(Dice dice) {
+        Layout layout =
+                new Layout(Flow.graphOf(new Reading("job"), Map.of()), new JobSpec(1, 4, 1, 2, "secret", Map.of()));
+        return World.of(layout, Setup.standard(2, 1), new Scheduler(null), dice);
+    }
+
+    private static void restartCoordinators(Cluster cluster) {
+        for (Node coordinator : cluster.coordinators()) {
+            coordinator.kill();
+            coordinator.start();
+        }
+    }
+
+    private List<String> answers() {
+        return topic("out").records().stream()
+                .map(record -> new String(requireNonNull(record.payload().value()), UTF_8))
+                .toList();
     }
 
     private static long dueAt(long stampMs, long delayMs) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.api.guard.JobTraces;
+import dev.tidewater.testing.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,6 +16,8 @@ import javax.tools.ToolProvider;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// This class plays the engine, which calls a jar's code by two ways.
 class JobTracesTest {
@@ -54,24 +57,46 @@ class JobTracesTest {
                     public record Failure(Exception error) {}
 
                     public static class Refusal extends Exception {}
+
+                    public static class Walker implements java.util.function.Function<Runnable, String> {
+                        public String apply(Runnable engine) {
+                            return StackWalker.getInstance().walk(frames -> frames.toList()).toString();
+                        }
+                    }
+
+                    public static class Reflector implements java.util.function.Function<Runnable, String> {
+                        public String apply(Runnable engine) {
+                            try {
+                                Object trace = Throwable.class.getMethod("getStackTrace").invoke(new Refusal());
+                                return java.util.Arrays.toString((Object[]) trace);
+                            } catch (ReflectiveOperationException e) {
+                                throw new IllegalStateException(e);
+                            }
+                        }
+                    }
                 }
                 """);
         assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, "-proc:none", source.toString()))
                 .isZero();
         try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(folder.resolve("job.jar")))) {
-            for (String name : List.of("Parser.class", "Parser$Failure.class", "Parser$Refusal.class")) {
-                jar.putNextEntry(new JarEntry(name));
-                Files.copy(folder.resolve(name), jar);
+            for (String name :
+                    List.of("Parser", "Parser$Failure", "Parser$Refusal", "Parser$Walker", "Parser$Reflector")) {
+                jar.putNextEntry(new JarEntry(name + ".class"));
+                Files.copy(folder.resolve(name + ".class"), jar);
             }
         }
     }
 
-    @SuppressWarnings("unchecked")
     private static Function<Runnable, String> parser(int rules) throws Exception {
+        return load("Parser", rules);
+    }
+
+    @SuppressWarnings("unchecked")
+    private static Function<Runnable, String> load(String name, int rules) throws Exception {
         JobLoader loader =
                 new JobLoader(new JobJar(folder.resolve("job.jar")), JobTracesTest.class.getClassLoader(), rules);
         return (Function<Runnable, String>)
-                loader.loadClass("Parser").getConstructor().newInstance();
+                loader.loadClass(name).getConstructor().newInstance();
     }
 
     @Test
@@ -83,6 +108,18 @@ class JobTracesTest {
                 .contains("bad amount", "Caused by", "Long.parseLong", "Parser.java:5", "Parser.java:9")
                 .contains("Parser.byReference", "\"methodName\":\"asJson\"")
                 .doesNotContain("JobTracesTest");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Parser$Walker", "Parser$Reflector"})
+    @KnownBug(id = "logic-11", failsWith = "the trace by another way")
+    void norDoesOneFromAStackWalkerOrFromReflection(String name) throws Exception {
+        Function<Runnable, String> job = load(name, Rules.NEWEST);
+
+        assertThat(Optional.<Runnable>of(() -> {}).map(job).orElseThrow())
+                .contains(name + ".apply")
+                .as("the trace by another way")
+                .isEqualTo(job.apply(() -> {}));
     }
 
     private static void refuse() {

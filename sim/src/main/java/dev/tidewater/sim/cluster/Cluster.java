@@ -64,6 +64,11 @@ public final class Cluster {
         coordinatorsFormat = world.layout().spec().format();
     }
 
+    /// Ends [#holdFormat], as the upgrade of the last node does.
+    public void releaseFormat() {
+        coordinatorsFormat = Formats.NEWEST;
+    }
+
     int coordinatorsFormat() {
         return coordinatorsFormat;
     }

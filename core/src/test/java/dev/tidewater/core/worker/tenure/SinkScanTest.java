@@ -28,6 +28,7 @@ import dev.tidewater.core.worker.Crowd;
 import dev.tidewater.core.worker.Echo;
 import dev.tidewater.core.worker.WorkerRig;
 import dev.tidewater.core.worker.context.WorkerSettings;
+import dev.tidewater.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
@@ -124,6 +125,22 @@ class SinkScanTest {
         assertThat(tenures().getFirst().toOrdinals().get(Echo.SINK)).isLessThanOrEqualTo(5L);
         assertThat(tenures()).map(Span::toExact).containsExactly(false, false);
         assertThat(tenures()).map(Span::fromExact).containsExactly(true, false);
+    }
+
+    @Test
+    @KnownBug(id = "K1-35", failsWith = "the count of the first tenure's outputs")
+    void itHasTheTrueCountOnceTheBinHasBeenLoaded() {
+        takeOver();
+        rig.time.nowMs += SinkScan.LONGEST_WAIT_MS;
+        rig.work();
+        rig.state.restoring.complete(List.of(checkpointedBin()));
+        rig.pass(60_000);
+        assertThat(rig.values("out")).containsExactly("2/0", "2/1", "2/2");
+
+        assertThat(tenures().getFirst().toOrdinals().get(Echo.SINK))
+                .as("the count of the first tenure's outputs")
+                .isEqualTo(5L);
+        assertThat(tenures().getFirst().toExact()).isTrue();
     }
 
     @Test
