@@ -290,7 +290,7 @@ A model that had written none of these changes read every changed line of the ex
 | `ChangeOfLeaderTest`, `DamagedLogTest`, `ClockScene`, `sim/mutations`, and experiments that add `--move-keys` | As strict. They follow the code. |
 | The outside script of [leads-10](bugs/leads-10.md) | As strict. It only adds `--move-keys`. Without that, it found 6 of 1,764 records rejected twice on 0.5.0. With it and the fix, each of 2,111 was rejected once. `SameKafkaTest.aBridgeDoesNotRepeatWhatTheSourceHasRejected` stands for it. |
 
-## The later fixes for 0.6.0, from 03ae479e on
+## The later fixes for 0.6.0, from 03ae479e to 34e599a2
 
 A model that had written none of these changes read every changed line of the existing tests, the simulator, the reference, `verify` and the experiments. It did not read the cases that were only added.
 
@@ -330,7 +330,9 @@ A model that had written none of these changes read every changed line of the ex
 | `InheritedSinksTest`, `KeyedTablesTest`, and the classes of open bugs that were deleted | Their cases have moved. The one about an earlier release's change became a unit test, `LatestRowsTest`. |
 | `ReportedLatencyTest`'s case of dashboard-13 | The old test was wrong. We ran it again: its event was answered in 35 ms. The new one shows the delay in the sink, and has an upper limit too. |
 | The cases of squall-5, witness-5 and J-23 | Stricter. That of witness-5 now undoes the restore first, and the loss for which that is no way out is an expected failure. |
-| `BackendTest`, `SharedPoolTest`, `LatencyInMovesTest`, `StandbysTest` | As strict. Only their helpers changed. |
+| `BackendTest`, `SharedPoolTest`, `LatencyInMovesTest`, `StandbysTest`, `HoleTest`, `StaleDecisionsTest`, `TwoDelaysTest` | As strict. Only their helpers changed. |
+| `resizes/run`, scene `meddled` | Stricter. `up` must fail, and name the partitions. |
+| `OwnJobTest` waits for a source's added partition before `verify` | The assertion is the same, and the wait only makes sure that the fault has begun. That a broker had not yet heard of the partition explains the one failure, but was not shown. |
 
 ### Still looser
 
@@ -343,7 +345,7 @@ A model that had written none of these changes read every changed line of the ex
 | `verify`'s doubts | After `set-time-back` any finding, even a doubled record, gives "cannot judge". It used to decline such a job unseen. So does a difference if an input was skipped during the check. Neither passes. |
 | `MemberTest` | Two writers on one thread are reported only if they overlap by more than 2 s, which is a new rule. |
 | `HoleAtEndTest` | Its client now appends first, and so knows the brokers' time. `BrokerClockTest` has the case of one that does not. |
-| The simulator's `GoldenTest` | It holds the job's format, so no vector crosses the start of rules 6. |
+| The simulator's `GoldenTest` | It holds the job's format, since one seed failed when rules 6 began amid its input. That is sound, as a vector fixes one set of rules. But no vector crosses their start, and we did not run that seed as it was. |
 | The simulator's `Setup` | Seeds keep their workloads by a reach of 0, so none runs with the default reach of restore points. |
 
 ## The checks that were weakened before 0.5.0
