@@ -7,8 +7,8 @@
 - **Options not built.** Reading in order would take weeks to reach a lost segment of a busy sink. A bisection needs the count of records between two offsets, which Kafka does not give. More landmarks would see only the holes that contain one.
 - **Cost.** The brokers serve those reads for as long as the job runs. A small hole in a large sink may be found only when it is too old to be filled, or expire first.
 - **Later fixes.** See [salvage-1](salvage-1.md), [salvage-2](salvage-2.md) and [salvage-3](salvage-3.md).
-- **Compacted sinks.** A fetch shows a hole just as it shows compaction. Going by the lag would halt a sound job whenever a clock or a changed setting had let Kafka compact early. `CompactedHoles` needs no clock: Kafka compacts a log from its start, so it has removed nothing behind two surviving records with one key. The patrol reads such a sink from its oldest restore point on, and reads the first of the two again before it reports a hole.
-  After the acceptance, a takeover took the same hole for expired output and halted again. A scan now passes what is missing among the doubted offsets, where it counts nothing.
-- **Still open,** for a hole that has no such pair before it, as in the part that Kafka has compacted. Take one run that sent `a, b, b` and one that sent `a, c, b`. If Kafka compacts the first and loses the middle of the second, both sinks are equal, and so is the state of a job that keeps none.
+- **A failed attempt for compacted sinks.** A fetch shows a hole just as it shows compaction, and going by the lag would halt a sound job whenever a clock or a changed setting had let Kafka compact early.
+  Commit de271f27 took two surviving records with one key for proof that Kafka had compacted nothing behind them. That is false for a replica which has been away ([undo-1](undo-1.md)), so it was undone. Demanding both signs was not tried.
+- **Still open,** for any hole in a compacted sink. Where Kafka may have compacted, no program can tell. Take one run that sent `a, b, b` and one that sent `a, c, b`. If Kafka compacts the first and loses the middle of the second, both sinks are equal, and so is the state of a job that keeps none.
   Once the input is trimmed, only a second copy of every key that was ever sent could tell them apart. That would be the sink again. A checksum of the last values would not do, since each update needs the key's former value.
-- **Tests.** The tests of holes in `SinkLossTest` and `CompactedHoleTest`, and `going-back/run` with `sink-hole`. `aHoleThatCompactionCouldHaveLeftIsReported` is expected to fail.
+- **Tests.** The tests of holes in `SinkLossTest`, and `going-back/run` with `sink-hole`. A case of `InheritedSinksTest` is expected to fail.

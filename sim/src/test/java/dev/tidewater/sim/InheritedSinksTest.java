@@ -31,6 +31,7 @@ import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.world.Scheduler;
 import dev.tidewater.state.savepoint.Savepoint;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -81,8 +82,14 @@ class InheritedSinksTest {
     }
 
     @Test
+    @KnownBug(id = "J-2", failsWith = "the hole is reported")
+    void aHoleInACompactedSinkIsReported() {
+        loseTheFirstOfTwoAnswers("latest", () -> {});
+    }
+
+    @Test
     void aHoleInTheOutputFromBeforeAResizeIsReported() {
-        loseTheFirstOfTwoAnswers(this::resize);
+        loseTheFirstOfTwoAnswers("out", this::resize);
     }
 
     @Test
@@ -104,20 +111,20 @@ class InheritedSinksTest {
 
     @Test
     void aResizedJobPassesTheHolesThatWereAccepted() {
-        loseTheFirstOfTwoAnswers(() -> {});
+        loseTheFirstOfTwoAnswers("out", () -> {});
         scene.acceptLosses();
         resize();
         scene.pass(70);
         assertThat(leader().losses()).hasSize(1);
     }
 
-    private void loseTheFirstOfTwoAnswers(Runnable before) {
+    private void loseTheFirstOfTwoAnswers(String sink, Runnable before) {
         scene.pass(15);
-        long from = partitionOf("out").end();
+        long from = partitionOf(sink).end();
         send("a", "lost");
         send("b", "last");
         before.run();
-        partitionOf("out").loseBetween(from, from + 1);
+        partitionOf(sink).loseBetween(from, from + 1);
         scene.pass(70);
         assertThat(leader().losses()).as("the hole is reported").isNotEmpty();
     }

@@ -54,11 +54,6 @@ public final class Stretch implements AutoCloseable {
         return from;
     }
 
-    /// See [LogReader#compactedTo].
-    public long compactedTo() {
-        return reader.compactedTo();
-    }
-
     public boolean isDone() {
         return isDone;
     }

@@ -56,7 +56,6 @@ public final class SimPartition {
     /// What outside producers' clocks show, while the topic is set to keep their stamps.
     private @Nullable LongUnaryOperator producersClock;
 
-    private boolean isCompactable;
     private long start;
     private long end;
     private long readersOvertaken;
@@ -88,18 +87,7 @@ public final class SimPartition {
 
     /// The offset after the last hidden record before this one, or 0.
     long hiddenTo(long offset) {
-        long to = aborted.isEmpty() ? 0 : aborted.previousSetBit(Math.toIntExact(offset) - 1) + 1L;
-        return !isCompactable
-                ? to
-                : holes.stream()
-                        .filter(hole -> hole.from() < offset)
-                        .mapToLong(Hole::to)
-                        .reduce(to, Math::max);
-    }
-
-    /// Has readers take its holes for compaction.
-    public void setCompactable() {
-        isCompactable = true;
+        return aborted.isEmpty() ? 0 : aborted.previousSetBit(Math.toIntExact(offset) - 1) + 1L;
     }
 
     public long start() {
@@ -214,7 +202,7 @@ public final class SimPartition {
 
     /// The holes that begin between two offsets.
     List<Hole> holesBetween(long from, long to) {
-        return holes.isEmpty() || isCompactable
+        return holes.isEmpty()
                 ? List.of()
                 : holes.stream()
                         .filter(hole -> from <= hole.from() && hole.from() < to)

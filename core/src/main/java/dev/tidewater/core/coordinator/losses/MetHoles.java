@@ -30,7 +30,6 @@ final class MetHoles {
     private final Logbook logbook;
     private final Consumer<Sighting> onLoss;
     private final Map<Partition, Tally> tallies = new LinkedHashMap<>();
-    private final Set<Hole> proven = new HashSet<>();
     private int judged;
 
     MetHoles(Log log, Logbook logbook, Consumer<Sighting> onLoss) {
@@ -46,13 +45,6 @@ final class MetHoles {
             List<Hole> fresh = List.copyOf(holes.subList(judged, holes.size()));
             judged = holes.size();
             judge(fresh);
-        }
-    }
-
-    /// Likewise for one that the log cannot tell from compaction.
-    void onProven(Hole hole) {
-        if (proven.add(hole)) {
-            judge(List.of(hole));
         }
     }
 

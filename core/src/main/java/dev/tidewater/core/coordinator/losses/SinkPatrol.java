@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Reads the sinks over and over at a slow pace, so that the leader's log meets the holes in them. Of a compacted
-/// one it reads only what follows the oldest restore point, since Kafka may have compacted the rest.
+/// Reads the sinks over and over at a slow pace, so that the leader's log meets the holes in them. It leaves out
+/// the compacted ones, in which a hole proves nothing.
 ///
 /// A sink may have holes from before any patrol of this job. So all output of an earlier job or release counts as an
 /// accepted hole at first, and each whole pass narrows what is accepted to the holes that are there.
@@ -62,7 +62,8 @@ final class SinkPatrol {
         if (turns.isDue(nowMs)) {
             if (passes.isDue(nowMs)) {
                 Set<Partition> busy = walks.stream().map(walk -> walk.sink).collect(Collectors.toSet());
-                sinks().filter(sink -> !busy.contains(sink)).forEach(sink -> walks.add(walk(sink)));
+                sinks().filter(sink -> !busy.contains(sink))
+                        .forEach(sink -> walks.add(new SinkWalk(context.log(), sink)));
             }
             walks.forEach(this::excuseInherited);
             walks.stream().filter(SinkWalk::isComplete).forEach(walk -> narrow(walk.sink));
@@ -82,20 +83,8 @@ final class SinkPatrol {
         Layout layout = context.layout();
         return layout.lanes().stream()
                 .flatMap(lane -> layout.stage(lane.stage()).sinks(lane.index()).stream())
-                .distinct();
-    }
-
-    private boolean isCompacted(Partition sink) {
-        return context.layout().graph().wiring().compacts(sink.topic());
-    }
-
-    private SinkWalk walk(Partition sink) {
-        if (!isCompacted(sink)) {
-            return new SinkWalk(context.log(), sink, 0, null);
-        }
-        List<RestorePoint> points = context.points().newestFirst();
-        long from = points.isEmpty() ? 0 : points.getLast().keepOffsets().getOrDefault(sink, 0L);
-        return new SinkWalk(context.log(), sink, from, new CompactedHoles(context.log(), sink, met::onProven));
+                .distinct()
+                .filter(sink -> !layout.graph().wiring().compacts(sink.topic()));
     }
 
     private void open(SinkWalk walk) {
@@ -118,10 +107,9 @@ final class SinkPatrol {
         }
     }
 
-    /// A pass over a compacted sink does not meet every hole.
     private void narrow(Partition sink) {
         List<Offsets> recorded = logbook.holesIn(sink);
-        if (!recorded.isEmpty() && !isCompacted(sink) && !met.isCrowded(sink)) {
+        if (!recorded.isEmpty() && !met.isCrowded(sink)) {
             List<Offsets> holes = met.accepted(sink);
             if (!holes.equals(recorded)) {
                 holes.stream()
@@ -157,7 +145,7 @@ final class SinkPatrol {
         endSearch();
         searched.clear();
         if (sinks().flatMap(sink -> Stream.ofNullable(logbook.lossIn(sink))).anyMatch(Sighting::hasGoneBack)) {
-            sinks().filter(sink -> !isUncharted(sink)).forEach(sink -> searches.add(walk(sink)));
+            sinks().filter(sink -> !isUncharted(sink)).forEach(sink -> searches.add(new SinkWalk(context.log(), sink)));
         }
     }
 
