@@ -5,6 +5,7 @@ import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.SetBack;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -64,12 +65,14 @@ public final class OfflineTables {
         // An idle lane's time may be days old, but no new input is older than the job's stop.
         long neededMs = Math.max(times.earliestMs, Math.min(times.nextMs, madeMs));
         TableFold fold = new TableFold(setBacks);
+        Prospects prospects = new Prospects(setBacks.size());
         log.accept((value, offset) -> {
             TableState before = fold.state();
             TableUpdate update = fold.take(offset, value);
             if (update == null) {
                 return;
             }
+            prospects.onUpdate(update);
             long fromMs = Math.min(fold.fromMs(), lastMs);
             if (fromMs < neededMs || before.equals(TableState.NONE)) {
                 first = fold.state();
@@ -78,7 +81,15 @@ public final class OfflineTables {
             }
         });
         TableState cut = first.cutAt(Math.min(times.earliestMs, first.untilMs()));
-        return new SavedTables(TableUpdate.whole(TableUpdate.Made.TIMELESS, 0, cut), List.copyOf(later));
+        long settledMs = fold.state().untilMs();
+        List<Prospect> ahead = fold.state().rows().keySet().stream()
+                .flatMap(topic -> prospects.from(topic, settledMs).stream())
+                .filter(each -> !each.changes().isEmpty())
+                .sorted(Comparator.comparingLong(Prospect::atMs))
+                .map(each -> new Prospect(each.topic(), Math.min(each.atMs(), lastMs), each.changes(), each.progress()))
+                .toList();
+        return new SavedTables(
+                TableUpdate.whole(TableUpdate.Made.TIMELESS, 0, cut).with(ahead), List.copyOf(later));
     }
 
     private static List<String> idsOf(TableState state) {

@@ -1,17 +1,22 @@
 package dev.tidewater.core.table;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.table.Rows;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.wire.ByteReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /// The shared tables in a savepoint.
 ///
-/// @param first a whole update, with the rows that its earliest lane goes on with
+/// @param first a whole update, with the rows that its earliest lane goes on with. In an offline savepoint, its
+///     prospects are the changes that follow all others.
 /// @param later the changes that lanes have yet to meet, each with its time. Only an offline savepoint has any.
 public record SavedTables(TableUpdate first, List<TableUpdate> later) {
     public static SavedTables decode(Slice file) {
@@ -34,6 +39,29 @@ public record SavedTables(TableUpdate first, List<TableUpdate> later) {
     /// The same without the later changes, which then have to be read again.
     public SavedTables withoutLater() {
         return new SavedTables(first, List.of());
+    }
+
+    /// The same with the prospects of some tables among the later changes, since nobody can read those again.
+    public SavedTables withProspectsOf(Predicate<String> topics) {
+        List<TableUpdate> all = new ArrayList<>(later);
+        TableState state = last();
+        for (Prospect next : first.prospects()) {
+            if (topics.test(next.topic())) {
+                Map<String, Rows> rows = new TreeMap<>(state.rows());
+                Map<String, TableProgress> progress = new TreeMap<>(state.progress());
+                rows.computeIfPresent(next.topic(), (_, before) -> before.with(next.changes()));
+                progress.put(next.topic(), next.progress());
+                state = new TableState(next.atMs(), rows, progress);
+                all.add(TableUpdate.of(
+                        TableUpdate.Made.TIMELESS, next.atMs(), false, state, Map.of(next.topic(), next.changes())));
+            }
+        }
+        return new SavedTables(first, all);
+    }
+
+    /// When the last of the later changes takes effect, or 0.
+    public long lastChangeMs() {
+        return later.isEmpty() ? 0 : later.getLast().head.fromMs();
     }
 
     /// The topics of the tables that have later changes.

@@ -73,6 +73,17 @@ class OfflineTablesTest {
                 .isEqualTo(Map.of(0L, 6));
     }
 
+    @Test
+    void changesThatWereReadAheadAreKeptForATopicThatIsNotReadAgain() {
+        TableProgress progress = new TableProgress(List.of(new TableProgress.Place(9, null)), null);
+        log.addAll(TableUpdate.of(new TableUpdate.Made(36_000, 0), 41_000, false, state.cutAt(42_000), Map.of())
+                .with(List.of(new Prospect("t", 70_000, List.of(new Row(new byte[] {1}, new byte[7])), progress)))
+                .recordsAt(log.size()));
+
+        assertThat(restored(new OfflineTables.Times(35_000, 35_000, 36_000, PRESENT_MS), 1))
+                .isEqualTo(Map.of(0L, 3, 40_000L, 4, 70_000L, 7));
+    }
+
     private void leapBy(long leapMs) {
         settle(40_000 + leapMs, 45_000 + leapMs, 4);
         settle(42_000 + leapMs, 47_000 + leapMs, 5);
@@ -112,7 +123,9 @@ class OfflineTablesTest {
                     }
                 })
                 .encode();
-        List<TableUpdate> updates = SavedTables.decode(Slice.of(file)).restored(times.earliestMs() - 1, same -> same);
+        List<TableUpdate> updates = SavedTables.decode(Slice.of(file))
+                .withProspectsOf(_ -> true)
+                .restored(times.earliestMs() - 1, same -> same);
 
         TableFold fold = new TableFold(List.of());
         NavigableMap<Long, Integer> versions = new TreeMap<>();

@@ -1,5 +1,6 @@
 package dev.tidewater.node.job;
 
+import dev.tidewater.api.table.DeclaredTable;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Layout;
@@ -17,6 +18,7 @@ import dev.tidewater.state.savepoint.Savepoint;
 import dev.tidewater.state.savepoint.SavepointManifest;
 import dev.tidewater.state.savepoint.SavepointWriter;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -83,14 +85,31 @@ public final class SharedTables {
     void check(Savepoint savepoint) throws IOException {
         SavepointManifest.Tables saved = savepoint.manifest().tables();
         if (saved != null) {
-            var _ = usable(savepoint, saved);
+            demandDue(usable(savepoint, saved).lastChangeMs());
+        }
+    }
+
+    /// No table can change until the last saved change has taken effect, which may be longer than its own delay.
+    private void demandDue(long lastChangeMs) {
+        if (lastChangeMs == 0) {
+            return;
+        }
+        long presentMs = CommandClock.ask(topics, layout.graph().name()).latestMs();
+        for (DeclaredTable<?, ?> table : layout.graph().tables()) {
+            long earlyMs = lastChangeMs - table.effectiveMs(presentMs);
+            if (earlyMs > 0) {
+                throw new UserError(
+                        "The savepoint has a change of a shared table that takes effect at %s, and '%s' could not change until then. Try again in %d s."
+                                .formatted(Instant.ofEpochMilli(lastChangeMs), table.topic(), earlyMs / 1000));
+            }
         }
     }
 
     /// A table that is loaded has to be there for every lane, so no time can then be settled beforehand. The other
     /// tables read their later changes again.
     private SavedTables usable(Savepoint savepoint, SavepointManifest.Tables saved) throws IOException {
-        SavedTables all = SavedTables.decode(Slice.of(savepoint.code(saved.file())));
+        SavedTables all = SavedTables.decode(Slice.of(savepoint.code(saved.file())))
+                .withProspectsOf(topic -> keepsRows(topic, saved) && !isSame(topic, saved));
         List<String> declared = List.copyOf(layout.graph().tableTopics());
         Set<String> kept =
                 all.last().keeping(topic -> keepsRows(topic, saved)).rows().keySet();

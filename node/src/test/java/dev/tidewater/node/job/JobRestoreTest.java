@@ -613,7 +613,8 @@ class JobRestoreTest {
         TableDraft changed = new TableDraft(rates());
         assertThat(changed.put("gbp".getBytes(UTF_8), "1.15".getBytes(UTF_8))).isNull();
         Config config = tablesConfig("lagged");
-        String last = saveTables("lagged", topic -> topic.startsWith("lagged"), rates(), rates(), changed.rows());
+        String last =
+                saveTables("lagged", topic -> topic.startsWith("lagged"), 1_000, rates(), rates(), changed.rows());
         new TopicSetup(kafka)
                 .create(List.of(new Topic("lagged-fees", 1, Topic.Use.SOURCE)), JobCreation.durability(config));
         String store = dir.resolve("lagged-next").toString();
@@ -642,6 +643,19 @@ class JobRestoreTest {
                 .containsExactly(0L);
     }
 
+    @Test
+    void aRestoreWaitsForAChangeThatWouldHoldItsTablesUp() throws IOException {
+        long centuryMs = Duration.ofDays(36_500).toMillis();
+        String last = saveTables("frozen", topic -> topic.startsWith("frozen"), centuryMs, rates(), rates(), Rows.NONE);
+
+        assertThatThrownBy(() -> restore(
+                        last,
+                        tablesConfig("frozen"),
+                        Map.of("store", dir.resolve("frozen-next").toString())))
+                .hasMessageContaining("'frozen-rates' could not change until then");
+        assertThat(kafka.names()).doesNotContain("frozen.tables");
+    }
+
     private static Rows rates() {
         TableDraft rates = new TableDraft(Rows.NONE);
         assertThat(rates.put("usd".getBytes(UTF_8), "0.90".getBytes(UTF_8))).isNull();
@@ -650,7 +664,7 @@ class JobRestoreTest {
 
     /// Saves a job with both kinds of table, deletes some topics, makes those of the tables again, and restores it.
     private static JobSpec restoreTablesWithout(String name, Predicate<String> isDeleted) throws IOException {
-        String last = saveTables(name, isDeleted, rates());
+        String last = saveTables(name, isDeleted, 1_000, rates());
         return restore(
                         last,
                         tablesConfig(name),
@@ -662,8 +676,9 @@ class JobRestoreTest {
         return config(name, "List").with(Map.of("param.joins", "old", "param.shared", "yes"));
     }
 
-    /// @param versions the shared table's rows up to the savepoint's time, and in each second after it
-    private static String saveTables(String name, Predicate<String> isDeleted, Rows... versions) throws IOException {
+    /// @param versions the shared table's rows up to the savepoint's time, and in each step after it
+    private static String saveTables(String name, Predicate<String> isDeleted, long stepMs, Rows... versions)
+            throws IOException {
         Config config = tablesConfig(name);
         List<Topic> tables = List.of(
                 new Topic(name + "-rows", 1, Topic.Use.SOURCE), new Topic(name + "-rates", 1, Topic.Use.SOURCE));
@@ -673,7 +688,7 @@ class JobRestoreTest {
         try (BlockingLog log = new BlockingLog(kafka)) {
             for (int index = 0; index < versions.length; index++) {
                 TableState state = new TableState(
-                                TIME_MS + 1_000L * index, Map.of(name + "-rates", versions[index]), Map.of())
+                                TIME_MS + stepMs * index, Map.of(name + "-rates", versions[index]), Map.of())
                         .movedTo(Map.of(name + "-rates", List.of(7L)));
                 TableUpdate.whole(TableUpdate.Made.TIMELESS, 0, state)
                         .recordsAt(index)
