@@ -87,6 +87,7 @@ public final class LaneHoldings implements AutoCloseable {
             }
             beginPass();
         }
+        boolean mayLackRoom = context.state().mayLackRoom();
         int left = BINS_CHECKED_AT_ONCE;
         for (int bin = unchecked.nextSetBit(nextToCheck); bin >= 0; bin = unchecked.nextSetBit(bin + 1)) {
             if (left == 0) {
@@ -103,7 +104,7 @@ public final class LaneHoldings implements AutoCloseable {
             diverged.set(
                     holding.number,
                     holding.ownership() != null && holding.ownership().hasDiverged());
-            cramped.set(holding.number, needsRoom(holding));
+            cramped.set(holding.number, mayLackRoom && needsRoom(holding));
         }
         nextToCheck = 0;
     }
@@ -129,9 +130,9 @@ public final class LaneHoldings implements AutoCloseable {
                 .filter(problem -> !problem.bins().isEmpty());
     }
 
-    private boolean needsRoom(Holding holding) {
+    private static boolean needsRoom(Holding holding) {
         Holding.Copy copy = holding.copy();
-        return copy != null && context.state().mayLackRoom() && copy.bin.cells().needsRoom();
+        return copy != null && copy.bin.cells().needsRoom();
     }
 
     /// In ascending order.
