@@ -273,7 +273,7 @@ A model that had written none of these changes read every changed line of the ex
 | The simulator's `Standing` | Was looser, and is mended. Any record without a count stood. That fails again if its layout has any counts in that sink. |
 | `GapAccepter` | Was looser, since it also accepted gaps that did not exist. It now fails if the topic lacks nothing. It does not check a gap's offsets, but `ForwardsHaveNoGap` still demands a bridge's copy of every record that is left. |
 | `brokers/first-batch` | **Looser after a failure.** It allows two errors of the client, and could pass with nothing confirmed. It now demands half. One run confirmed 5,267 of 5,760. Each confirmed record must still be logged once. |
-| `WholeRun`'s draw | **Narrowed after failures, and still so.** It leaves out clocks that are wrong by under 6 s (whole-1), losses after a final savepoint's time (whole-2 and whole-3), and losses before the first restore point (leads-13). Those four are fixed, and each has only its case in `WholeRunTest`. [Drawing them again](#the-checks-that-were-weakened-before-050) found two more bugs. |
+| `WholeRun`'s draw | **Narrowed after failures, and partly still so.** It leaves out clocks that are wrong by under 6 s (whole-1), and losses after a final savepoint's time (whole-2 and whole-3). Those three are fixed, and each has only its case in `WholeRunTest`. Losses before the first restore point (leads-13) are [drawn again](#the-checks-that-were-weakened-before-050), which found two more bugs. |
 | `resizes/run`, scene `meddled` | Its final check is the same. It found [lanes-3](bugs/lanes-3.md). For a while it also expected `up` to succeed for the halted job, and again demands a failure that names the partitions. |
 | `going-back/resized` | Stricter about gaps and going back. **Looser** in that a record stands if its bin has no count. |
 | `SavepointsEqualReference`, `TestedSource` | Less independent, since they take a waiting record's time from the engine's own functions. |
@@ -369,4 +369,4 @@ A model that had written none of these changes read every changed line of the ex
 | J-52 | Checkpoints every 300 s in `ResizeLossTest` | **Put back, and it failed.** The wait is [an expected failure](bugs/J-52.md) now, and the other cases keep 30 s. |
 
 We also let `WholeRun` draw the four events that it leaves out, and 10 of 40 seeds failed. In five, the scene waited in vain for something to lose.
-One had wrong output ([reading-2](bugs/reading-2.md)), and four were refused ([reading-3](bugs/reading-3.md)). The draw stays narrow until those are fixed.
+One had wrong output ([reading-2](bugs/reading-2.md)), and four were refused ([reading-3](bugs/reading-3.md)). Both are fixed, and seeds now draw losses that reach the job's start. The other three events stay out.

@@ -1,6 +1,10 @@
-# reading-2: input gets other shared rows after the table log was emptied
+# reading-2: input got other shared rows after the table log was emptied
 
-- **Found by** the second reading of the changed tests, which let the simulator's whole run draw losses that reach the job's creation. It is open, and was not tried on a real cluster.
-- **How it shows.** `JOB.tables` goes back to offset 0, and `accept-loss` succeeds. Output that stands then differs from the model's, from its key's first record on. It showed in 1 of 32 seeds with that event alone, and in one with a resize.
-- **Cause.** Not traced. Both runs had an emptied table log, and the job mixes a shared table's rows into each output. We suspect that the table is then loaded as at a first start, so that the replay gets its newest rows.
-- **Test.** `WholeRunTest.inputFindsTheRowsOfItsTimeAfterTheTableLogWasEmptied` is expected to fail.
+- **Found by** the second reading of the changed tests, which let the simulator's whole run draw losses that reach the job's creation.
+- **How it showed.** `JOB.tables` went back to offset 0, and `accept-loss` succeeded. The replay then gave all earlier input the table's newest rows.
+- **Cause.** Only the table log said where a table's first load had ended. With an empty log the sequencer loaded the whole topic again, and a first load counts for all earlier times.
+- **Fix.** The leader stores each `FirstLoad` in the logbook before it takes effect: its ends with their landmarks, the topic's id, and the id of its rows. A table with no version repeats that load, and later changes keep their times.
+  If the rows come out otherwise, the table lacks changes, and is loaded anew or waits for consent as after any other gap.
+- **Not chosen.** The ends at the job's creation would leave out what is sent before its first run. A time in place of offsets would go by the producers' clocks. The rows themselves can take 32 MiB, and would not bring back compacted changes.
+- **Cost.** One small file, and one write to the store before a job's first table version. It needs format 6, so a job that first ran under 0.5.0 has no such file, and still loads the newest rows after this loss.
+- **Test.** `SharedTablesTest.changesKeepTheirTimesAfterTheWholeLogWasLost`, `WholeRunTest.inputFindsTheRowsOfItsTimeAfterTheTableLogWasEmptied`, and two cases in `TableFeedTest`.

@@ -129,6 +129,22 @@ class SharedTablesTest {
         }
     }
 
+    @Test
+    void changesKeepTheirTimesAfterTheWholeLogWasLost() {
+        try (TableScene scene = new TableScene(USUAL)) {
+            scene.sendFor(20);
+            scene.cluster.nodes().forEach(Node::kill);
+            scene.world.brokers().goBack(scene.tableLog, 0);
+            scene.cluster.nodes().forEach(Node::start);
+            scene.sendFor(15);
+            var accepted = scene.leader().acceptLosses(Recovery.GO_BACK);
+            scene.sendFor(30);
+
+            assertThat(accepted).isCompleted();
+            scene.assertRight();
+        }
+    }
+
     private static void loseTwentySeconds(TableScene scene, boolean isTopicLostToo) {
         scene.sendFor(20);
         long logEnd = scene.tableLog.end();

@@ -2,7 +2,6 @@ package dev.tidewater.sim;
 
 import dev.tidewater.sim.whole.Event;
 import dev.tidewater.sim.whole.WholeRun;
-import dev.tidewater.testing.KnownBug;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -53,14 +52,12 @@ class WholeRunTest {
 
     /// In this run, the table log is among the partitions that go back to the job's creation.
     @Test
-    @KnownBug(id = "reading-2", failsWith = "stirred has")
     void inputFindsTheRowsOfItsTimeAfterTheTableLogWasEmptied() {
         new WholeRun(WholeRun.FIRST_SEED + 23, List.of(Event.LOSS_SINCE_START), null).run();
     }
 
     /// In this run, a source and an exchange go back to the job's creation.
     @Test
-    @KnownBug(id = "reading-3", failsWith = "no restore point from before the loss is left")
     void aNewJobGoesBackToItsStart() {
         new WholeRun(WholeRun.FIRST_SEED + 15, List.of(Event.LOSS_SINCE_START), null).run();
     }

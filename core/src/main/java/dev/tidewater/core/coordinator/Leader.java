@@ -315,7 +315,7 @@ public final class Leader {
                     .tables
                     .lead(
                             context.timekeeper().clock(),
-                            Logbook.setBacks(context.ledger().state().acceptances()));
+                            Logbook.setBacks(context.ledger().state().acceptances()), losses.firstLoads());
         }
     }
 

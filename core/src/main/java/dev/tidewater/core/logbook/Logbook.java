@@ -15,6 +15,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.SetBack;
 import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.core.resize.Sizes;
+import dev.tidewater.core.table.FirstLoad;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -209,6 +210,14 @@ public final class Logbook {
         }
     }
 
+    /// The shared tables' first loads, by topic. That of the highest term counts. It needs format 6.
+    public record Loaded(long term, Map<String, FirstLoad> tables) implements Entry {
+        @Override
+        public String name() {
+            return "loaded-" + term;
+        }
+    }
+
     /// The output that an acceptance has turned out to abandon in a sink's partition. It needs format 6.
     public record Replaced(int acceptance, Partition sink, List<OfBin> bins) implements Entry {
         /// The `bin` is as in an [OutputCount].
@@ -321,6 +330,7 @@ public final class Logbook {
     private @Nullable Begun begun;
     private @Nullable Stopped stopped;
     private @Nullable Restored restored;
+    private Loaded loaded = new Loaded(0, Map.of());
     private final SortedMap<Integer, Undone> undone = new TreeMap<>();
     private final SortedMap<Integer, Unrestored> unrestored = new TreeMap<>();
     private final Map<Integer, Undone> leaving = new TreeMap<>();
@@ -342,7 +352,7 @@ public final class Logbook {
             case Found found -> found.acceptances();
             case Begun each -> each.number() - 1;
             case Undone each -> each.number() - 1;
-            case Stopped _, Restored _, Numbered _, Unrestored _, Replaced _, Gaps _, Leaving _ -> 0;
+            case Stopped _, Restored _, Loaded _, Numbered _, Unrestored _, Replaced _, Gaps _, Leaving _ -> 0;
             case Accepted acceptance -> acceptance.number();
             case Sealed sealed -> sealed.id().acceptances();
         };
@@ -356,6 +366,7 @@ public final class Logbook {
                 replaced.computeIfAbsent(each.sink(), _ -> new ArrayList<>()).add(each);
             case Gaps each -> gaps.put(each.sink(), each);
             case Restored start -> restored = start;
+            case Loaded each -> loaded = each.term() >= loaded.term() ? each : loaded;
             case Numbered(int incarnation) -> lastIncarnation = Math.max(lastIncarnation, incarnation);
             case Unrestored each -> {
                 unrestored.put(each.incarnation(), each);
@@ -438,6 +449,10 @@ public final class Logbook {
 
     public @Nullable Restored restored() {
         return restored;
+    }
+
+    public Map<String, FirstLoad> firstLoads() {
+        return loaded.tables();
     }
 
     public @Nullable Stopped stopped() {

@@ -77,7 +77,7 @@ public final class Sequencer {
             expectedEnd = 0;
         }
         try {
-            return advance(reader, mandate.presentMs(), mandate.spreadMs());
+            return advance(reader, mandate);
         } catch (LogGapException e) {
             gap = String.valueOf(e.getMessage());
             board.sequencersProblems = List.of("shared tables cannot be kept up, because " + gap);
@@ -85,14 +85,15 @@ public final class Sequencer {
         }
     }
 
-    private boolean advance(TableLogReader tableLog, long presentMs, long spreadMs) {
+    private boolean advance(TableLogReader tableLog, TableBoard.Mandate mandate) {
+        long presentMs = mandate.presentMs();
         boolean worked = tableLog.advance((_, update) -> {
             prospects.onUpdate(update);
             return true;
         });
         Appender appender = log.appender(layout.tableLog());
         if (tableLog.atEnd() && tableLog.position() >= expectedEnd && appender.acknowledged() == appender.appended()) {
-            worked |= extend(tableLog, presentMs, spreadMs);
+            worked |= extend(tableLog, presentMs, mandate.spreadMs(), mandate.firstLoads());
         }
         if (clock.nowMs() >= nextProbeMs) {
             nextProbeMs = clock.nowMs() + PROBE_MS;
@@ -116,12 +117,19 @@ public final class Sequencer {
         board.lacks = lacks;
     }
 
-    private boolean extend(TableLogReader tableLog, long presentMs, long spreadMs) {
+    private boolean extend(TableLogReader tableLog, long presentMs, long spreadMs, FirstLoads firstLoads) {
         TableState state = tableLog.fold().state();
         if (outlooks.isEmpty() || !state.equals(basis)) {
             closeFeeds();
+            Map<String, FirstLoad> stored = firstLoads.stored();
+            if (stored == null && !hasAllTables(state)) {
+                return false;
+            }
             basis = state;
             layout.graph().tables().forEach(table -> outlooks.add(outlookOf(table)));
+            if (stored != null) {
+                feeds().forEach(feed -> Optional.ofNullable(stored.get(feed.topic())).ifPresent(feed::beginWith));
+            }
         }
         boolean worked = false;
         for (Outlook outlook : outlooks) {
@@ -129,7 +137,7 @@ public final class Sequencer {
             worked |= outlook.advance(state.untilMs(), presentMs, spreadMs);
         }
         long untilMs = outlooks.stream().mapToLong(Outlook::versionEndsMs).min().orElseThrow();
-        if (untilMs <= state.untilMs()) {
+        if (untilMs <= state.untilMs() || !(hasAllTables(state) || firstLoads.submit(madeLoads()))) {
             return worked;
         }
         TableUpdate.Made made = new TableUpdate.Made(presentMs, setBacks.size());
@@ -142,6 +150,16 @@ public final class Sequencer {
             append(TableUpdate.whole(made, state.untilMs(), basis));
         }
         return true;
+    }
+
+    private boolean hasAllTables(TableState state) {
+        return layout.graph().tables().stream().allMatch(table -> state.progress().containsKey(table.topic()));
+    }
+
+    private Map<String, FirstLoad> madeLoads() {
+        Map<String, FirstLoad> loads = new TreeMap<>();
+        feeds().forEach(feed -> feed.firstLoad().ifPresent(load -> loads.put(feed.topic(), load)));
+        return loads;
     }
 
     private Outlook outlookOf(DeclaredTable<?, ?> table) {

@@ -25,7 +25,7 @@ public final class TableBoard {
     /// @param startMs the earliest time that may be the present, less that clock's
     /// @param spreadMs by how much the present may be later
     /// @param setBacks see [TableFold#TableFold]
-    record Mandate(Clock leaders, long startMs, long spreadMs, List<SetBack> setBacks) {
+    record Mandate(Clock leaders, long startMs, long spreadMs, List<SetBack> setBacks, FirstLoads firstLoads) {
         long presentMs() {
             return startMs + leaders.nowMs();
         }
@@ -43,9 +43,9 @@ public final class TableBoard {
     /// With when they were last heard of. Only the coordinator uses it.
     private final Map<String, Long> flaws = new TreeMap<>();
 
-    public void lead(AgreedClock clock, List<SetBack> setBacks) {
+    public void lead(AgreedClock clock, List<SetBack> setBacks, FirstLoads firstLoads) {
         LongSummaryStatistics spanMs = clock.spanMs();
-        mandate = new Mandate(clock, spanMs.getMin() - clock.nowMs(), spanMs.getMax() - spanMs.getMin(), setBacks);
+        mandate = new Mandate(clock, spanMs.getMin() - clock.nowMs(), spanMs.getMax() - spanMs.getMin(), setBacks, firstLoads);
     }
 
     /// What a table lacks, if it waits for the operator.

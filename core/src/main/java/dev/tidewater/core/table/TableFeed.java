@@ -68,6 +68,12 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
     /// Whether the draft began with other rows than the table's last ones.
     private boolean isAnew;
 
+    /// Whether the table has had no version yet.
+    private boolean isFirst;
+
+    /// The load that its first version begins with. While it is loading, this is the one that it has to repeat.
+    private @Nullable FirstLoad firstLoad;
+
     /// @param isAllFromTopic false if the table may have rows that this topic never held
     TableFeed(Log log, DeclaredTable<?, ?> table, TableState state, boolean isAllFromTopic) {
         this.log = log;
@@ -76,6 +82,7 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
         this.draft = draftOn(state.rows().getOrDefault(table.topic(), Rows.NONE));
         TableProgress progress = state.progress().get(table.topic());
         this.isLoading = progress == null;
+        this.isFirst = progress == null;
         this.tombstones = new TombstoneLife(log, table.topic(), progress == null ? 0 : progress.tombstoneMs());
         if (progress != null) {
             remark = progress.remark();
@@ -90,6 +97,21 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
 
     String topic() {
         return table.topic();
+    }
+
+    /// Has a table that has no version repeat the load of a table log that was lost. Later changes keep their times.
+    void beginWith(FirstLoad earlier) {
+        if (isFirst) {
+            firstLoad = earlier;
+            places = earlier.ends();
+            topicId = earlier.topicId();
+            hasConsent = true; // The rows show whether it has left out the same records.
+        }
+    }
+
+    /// Empty once the table has a version.
+    Optional<FirstLoad> firstLoad() {
+        return Optional.ofNullable(firstLoad);
     }
 
     /// Hears when the job's time was last set back.
@@ -163,15 +185,21 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
         close();
         remark("it was loaded anew, since " + found.text());
         lack = null;
+        firstLoad = null;
         isLoading = true;
         hasConsent = isAsked;
     }
 
     private boolean load() {
         if (load == null) {
-            load = new TableLoad(log, table, TopicScan.openEnds(counted.count()), presentMs);
+            List<Long> ends = firstLoad == null
+                    ? TopicScan.openEnds(counted.count())
+                    : places.stream().map(TableProgress.Place::offset).toList();
+            load = new TableLoad(log, table, ends, presentMs);
             load.tellRefusals(this::onRefusal);
-            levelMs = presentMs;
+            if (firstLoad == null) {
+                levelMs = presentMs;
+            }
         }
         TableLoad running = load;
         boolean worked = running.advance(presentMs);
@@ -179,18 +207,25 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
             case PENDING -> {
                 return worked;
             }
-            case LOADED -> {
-                draft = draftOn(running.rows());
-                places = running.scan().places();
-                isLoading = false;
-                hasConsent = false;
-                isAnew = true;
-            }
+            case LOADED -> onLoaded(running.rows(), running.scan().places());
             case TOO_LARGE -> lack = new Lack(TableDraft.FULL, false);
             case SPOILT -> {} // The next load begins at the topic's new start.
         }
         close();
         return true;
+    }
+
+    private void onLoaded(Rows rows, List<TableProgress.Place> ends) {
+        if (firstLoad == null) {
+            places = ends;
+            firstLoad = isFirst ? new FirstLoad(rows.id(), ends, topicId) : null;
+        } else if (!firstLoad.rowsId().equals(rows.id())) {
+            lack = new Lack("the table log was lost, and its topic no longer has the rows that the job began with", true);
+        }
+        draft = draftOn(rows);
+        isLoading = false;
+        hasConsent = false;
+        isAnew = true;
     }
 
     private boolean follow(long dueMs, long spreadMs) {
@@ -395,6 +430,8 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
         TableDraft taken = draft;
         draft = draftOn(taken.rows());
         isAnew = false;
+        isFirst = false;
+        firstLoad = null;
         return taken;
     }
 

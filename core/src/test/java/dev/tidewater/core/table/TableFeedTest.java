@@ -273,6 +273,48 @@ class TableFeedTest {
         assertThat(rowsAt(1_015_000)).containsEntry("a", "new");
     }
 
+    @Test
+    void aRepeatedFirstLoadLeavesLaterChangesTheirTimes() {
+        FirstLoad first = loadAndChange();
+        loseTableLog(first);
+
+        assertThat(rowsAt(1_014_999)).isEqualTo(Map.of("a", "first"));
+        assertThat(rowsAt(1_015_000)).isEqualTo(Map.of("a", "later"));
+    }
+
+    @Test
+    void aFirstLoadThatCannotBeRepeatedNeedsConsent() {
+        topic.cleanup = EXPIRING;
+        FirstLoad first = loadAndChange();
+        loseTableLog(new FirstLoad("of rows that have expired", first.ends(), first.topicId()));
+        assertThat(state.untilMs()).isZero();
+        assertThat(feed.lack()).get().asString().contains("no longer has the rows that the job began with");
+
+        feed.onConsent();
+        run(2_000);
+        assertThat(rowsAt(0)).isEqualTo(Map.of("a", "later"));
+    }
+
+    private FirstLoad loadAndChange() {
+        write(0, "a", "first");
+        for (int i = 0; i < 10; i++) {
+            var _ = feed.advance(0, nowMs, 0);
+        }
+        FirstLoad first = feed.firstLoad().orElseThrow();
+        run(10_000);
+        write(0, "a", "later");
+        run(10_000);
+        return first;
+    }
+
+    private void loseTableLog(FirstLoad first) {
+        state = TableState.NONE;
+        versions.clear();
+        stopFor(0);
+        feed.beginWith(first);
+        run(2_000);
+    }
+
     private void write(int partition, String key, @Nullable String value) {
         topic.write(partition, nowMs, key, value, Map.of());
     }

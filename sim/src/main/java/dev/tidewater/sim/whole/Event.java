@@ -19,13 +19,13 @@ public enum Event {
     LOSS_IN_RESIZE,
     /// The loss comes during a final savepoint. The operator takes another, and restores that.
     LOSS_IN_RESTORE,
+    /// Logs go back to where they ended when the job was created or restored.
+    LOSS_SINCE_START,
 
     // No seed draws the others. Each is the trigger of one bug, for its test.
 
     /// The job's own partitions are stamped four seconds ahead, which is too little to be outvoted.
     SLIGHTLY_FAST_CLOCK,
-    /// Logs go back to where they ended when the job was created or restored.
-    LOSS_SINCE_START,
     /// As [#LOSS_IN_RESTORE], but the savepoint is whole already, and the bridged topic goes back.
     LOSS_OF_PARCELS_AFTER_STOP,
     /// The same for the bridge's copies.
@@ -44,5 +44,6 @@ public enum Event {
             LOSS,
             LOSS_IN_RESIZE,
             LOSS_IN_RESTORE,
+            LOSS_SINCE_START,
             GROWTH);
 }

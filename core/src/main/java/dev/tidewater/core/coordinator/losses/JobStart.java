@@ -9,6 +9,7 @@ import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.logbook.PointId;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.logbook.Seal;
+import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
@@ -48,6 +49,52 @@ final class JobStart {
             return Optional.empty();
         }
         return Optional.of(pointOf(layout, lanes, List.of()));
+    }
+
+    /// A new job's first state, which is empty and so holds no lost input. It serves only while some bin could still go
+    /// back there. An older job may have trimmed input, which a partition that was emptied no longer shows.
+    ///
+    /// @param presents the lanes' footings, which may be newer than their ledgers'
+    static Optional<RestorePoint> ofNew(
+            Damage damage, List<Lane> lanes, List<RestorePoint> points, Collection<Footing> presents, Remains remains) {
+        Layout layout = damage.layout();
+        boolean isYoung = points.isEmpty()
+                ? RestorePoints.hasOrigin(List.of(List.copyOf(presents)))
+                : RestorePoints.hasOrigin(points.getLast().footings());
+        if (!isYoung
+                || layout.spec().restoration() != null
+                || layout.spec().resizing() != null
+                || layout.spec().hadOtherCodecs()
+                || presents.stream().anyMatch(JobStart::isSeeded)
+                || !hasAllOriginals(layout, remains)
+                || !damage.losses().stream()
+                        .map(Sighting::partition)
+                        .filter(damage::hasGoneBack)
+                        .allMatch(partition -> keepsItsStart(partition, damage, points, remains))) {
+            return Optional.empty();
+        }
+        return Optional.of(pointOf(layout, lanes, List.of()));
+    }
+
+    /// Without a seal, any of a bridge's copies may have to be made again.
+    private static boolean hasAllOriginals(Layout layout, Remains remains) {
+        return layout.stages().stream()
+                .filter(stage -> stage.kind() == Stage.Kind.BRIDGE)
+                .flatMap(stage -> IntStream.range(0, remains.partitions(stage.topic()))
+                        .mapToObj(index -> new Partition(stage.topic(), index)))
+                .allMatch(partition -> {
+                    long start = layout.spec().startOffset(partition);
+                    return remains.firstFrom(partition, start) == start;
+                });
+    }
+
+    /// New records may have taken the offsets that the job passes over, or that a keyed table loads first.
+    private static boolean keepsItsStart(Partition partition, Damage damage, List<RestorePoint> points, Remains remains) {
+        JobSpec spec = damage.layout().spec();
+        long start = spec.startOffset(partition);
+        List<Long> loaded = spec.loadedBefore().getOrDefault(partition.topic(), List.of());
+        return (start == 0 || start <= damage.survivedTo(partition, points, remains))
+                && (partition.index() >= loaded.size() || loaded.get(partition.index()) <= remains.end(partition));
     }
 
     /// A restored job's first state, under the landmarks of its savepoint. It is empty if the table log no longer
@@ -128,6 +175,10 @@ final class JobStart {
     }
 
     private static boolean followsFromInput(Footing present) {
-        return present.rewinds().all().isEmpty() && !present.writers().contains(CheckpointId.SEED_WRITER);
+        return present.rewinds().all().isEmpty() && !isSeeded(present);
+    }
+
+    private static boolean isSeeded(Footing present) {
+        return present.writers().contains(CheckpointId.SEED_WRITER);
     }
 }

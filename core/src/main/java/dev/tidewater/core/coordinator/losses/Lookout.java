@@ -146,8 +146,12 @@ final class Lookout {
         }
     }
 
+    boolean holdsStore() {
+        return hold.holder() == StoreHold.Holder.THIS_CLUSTER;
+    }
+
     private void writeLosses() {
-        if (hold.holder() == StoreHold.Holder.THIS_CLUSTER) {
+        if (holdsStore()) {
             unwritten.forEach(found -> recording.add(context.logbook().write(found)));
             unwritten.clear();
         }
@@ -302,7 +306,7 @@ final class Lookout {
 
     private void writeClusterPage(boolean isRoundNew) {
         PartitionWatch watch = watches.of(layout.clusterLedger());
-        if (hold.holder() == StoreHold.Holder.THIS_CLUSTER
+        if (holdsStore()
                 && watch.hasLooked()
                 && logbook.lossIn(layout.clusterLedger()) == null) {
             pages.writeCluster(watch.held(), isRoundNew);
@@ -323,7 +327,7 @@ final class Lookout {
 
     private boolean release(Lane lane) {
         if (!lane.isOpen()
-                || hold.holder() != StoreHold.Holder.THIS_CLUSTER
+                || !holdsStore()
                 || !watches.of(layout.clusterLedger()).hasLooked()
                 || !watches.haveLooked(partitionsOf(lane))
                 || !added.prepare(lane)) {

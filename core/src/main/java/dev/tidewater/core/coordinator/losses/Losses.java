@@ -25,6 +25,7 @@ import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.core.resize.Successor;
 import dev.tidewater.core.resize.Takeover;
+import dev.tidewater.core.table.FirstLoads;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -61,6 +62,7 @@ public final class Losses {
     private final Consumer<Lane> onHoldChanged;
     private final Runnable onAccepted;
     private final CompletableFuture<List<Logbook.Entry>> entries;
+    private final FirstLoadKeeper keeper;
     private final long startMs;
     private final Every termLooks = new Every(1_000);
     private Map<String, Long> compactedToMs = Map.of();
@@ -79,6 +81,7 @@ public final class Losses {
         this.onHoldChanged = onHoldChanged;
         this.onAccepted = onAccepted;
         this.entries = context.logbook().read();
+        this.keeper = new FirstLoadKeeper(context);
         this.startMs = context.clock().nowMs();
         lanes.forEach(lane -> context.logbookCheckpoints().forget(lane.id()));
         lanes.forEach(lane -> lane.setHold(Lane.Hold.UNSEEN));
@@ -96,6 +99,7 @@ public final class Losses {
         }
         if (lookout != null) {
             lookout.onCompactedTo(compactedToMs);
+            keeper.advance(lookout.logbook(), lookout.holdsStore());
             for (WorkerMessage.Witnessed loss :
                     context.board().losses.take(lookout.logbook().acceptances())) {
                 lookout.onLoss(loss.lost(), loss.acceptances());
@@ -442,6 +446,10 @@ public final class Losses {
         return ready().logbook().lastIncarnation();
     }
 
+    public FirstLoads firstLoads() {
+        return keeper.loads;
+    }
+
     public List<Logbook.Gaps> gaps() {
         return ready().logbook().gaps();
     }
@@ -511,6 +519,7 @@ public final class Losses {
     }
 
     public void close() {
+        keeper.close();
         entries.cancel(false);
         numberWritten.cancel(false);
         if (stopWritten != null) {

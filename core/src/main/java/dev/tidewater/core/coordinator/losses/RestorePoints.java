@@ -264,7 +264,7 @@ final class RestorePoints {
                 .anyMatch(group -> group.status().current().latestMs() > latestMs);
     }
 
-    private static boolean hasOrigin(List<List<Footing>> footings) {
+    static boolean hasOrigin(List<List<Footing>> footings) {
         return footings.stream()
                 .flatMap(List::stream)
                 .flatMap(Footing::checkpoints)

@@ -1,0 +1,48 @@
+package dev.tidewater.core.coordinator.losses;
+
+import dev.tidewater.core.coordinator.context.CoordinatorContext;
+import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.table.FirstLoad;
+import dev.tidewater.core.table.FirstLoads;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/// Keeps the shared tables' [FirstLoads] in the logbook.
+final class FirstLoadKeeper {
+    private record Writing(Logbook.Loaded entry, CompletableFuture<?> written) {}
+
+    final FirstLoads loads = new FirstLoads();
+    private final CoordinatorContext context;
+    private @Nullable Writing writing;
+
+    FirstLoadKeeper(CoordinatorContext context) {
+        this.context = context;
+    }
+
+    void advance(Logbook logbook, boolean holdsStore) {
+        if (writing != null && writing.written().isDone()) {
+            logbook.add(writing.entry());
+            writing = null;
+        }
+        boolean isPossible = context.ledger().state().format() >= Formats.SIXTH;
+        Map<String, FirstLoad> stored = logbook.firstLoads();
+        Map<String, FirstLoad> made = loads.made();
+        loads.onStored(stored, isPossible);
+        if (writing == null && isPossible && holdsStore && !stored.entrySet().containsAll(made.entrySet())) {
+            Map<String, FirstLoad> all = new TreeMap<>(stored);
+            all.putAll(made);
+            Logbook.Loaded entry =
+                    new Logbook.Loaded(context.ledger().state().leader().term(), all);
+            writing = new Writing(entry, context.logbook().write(entry));
+        }
+    }
+
+    void close() {
+        if (writing != null) {
+            writing.written().cancel(false);
+        }
+    }
+}
