@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.tidewater.core.coordinator.losses.Recovery;
+import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.sim.cluster.Janitor;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.log.Stored;
+import dev.tidewater.testing.KnownBug;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -131,10 +134,22 @@ class SharedTablesTest {
 
     @Test
     void changesKeepTheirTimesAfterTheWholeLogWasLost() {
+        loseWholeLog(_ -> true);
+    }
+
+    /// Release 0.5.0 stored no first load.
+    @Test
+    @KnownBug(id = "reading-2", failsWith = "[at 18")
+    void theSameHoldsForAJobThatFirstRanUnderAnEarlierRelease() {
+        loseWholeLog(entry -> !(entry instanceof Logbook.Loaded));
+    }
+
+    private static void loseWholeLog(Predicate<Logbook.Entry> isStored) {
         try (TableScene scene = new TableScene(USUAL)) {
             scene.sendFor(20);
             scene.cluster.nodes().forEach(Node::kill);
             scene.world.brokers().goBack(scene.tableLog, 0);
+            scene.world.logbook().putBack(scene.world.logbook().entries().stream().filter(isStored).toList());
             scene.cluster.nodes().forEach(Node::start);
             scene.sendFor(15);
             var accepted = scene.leader().acceptLosses(Recovery.GO_BACK);
