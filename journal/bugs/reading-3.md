@@ -8,4 +8,4 @@
   - A partition may have gone back behind a start offset, or ends before the rows that a keyed table loads first.
   - A bridged topic has expired records. A first version lacked this check, which `AcceptedLossTest` showed.
 - **Cost.** A few more questions to Kafka in a young job's acceptance.
-- **Test.** `LossSinceStartTest` and `WholeRunTest.aNewJobGoesBackToItsStart`. All 32 seeds now pass, and seeds draw such losses again. It was not tried on a real cluster.
+- **Test.** `LossSinceStartTest` and `WholeRunTest.aNewJobGoesBackToItsStart`. All 32 seeds now pass, and seeds draw such losses again. On a real cluster, a new job whose source was put back went back to its start.

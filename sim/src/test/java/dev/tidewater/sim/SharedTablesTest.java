@@ -149,7 +149,11 @@ class SharedTablesTest {
             scene.sendFor(20);
             scene.cluster.nodes().forEach(Node::kill);
             scene.world.brokers().goBack(scene.tableLog, 0);
-            scene.world.logbook().putBack(scene.world.logbook().entries().stream().filter(isStored).toList());
+            scene.world
+                    .logbook()
+                    .putBack(scene.world.logbook().entries().stream()
+                            .filter(isStored)
+                            .toList());
             scene.cluster.nodes().forEach(Node::start);
             scene.sendFor(15);
             var accepted = scene.leader().acceptLosses(Recovery.GO_BACK);

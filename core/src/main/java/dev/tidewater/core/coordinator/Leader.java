@@ -315,7 +315,8 @@ public final class Leader {
                     .tables
                     .lead(
                             context.timekeeper().clock(),
-                            Logbook.setBacks(context.ledger().state().acceptances()), losses.firstLoads());
+                            Logbook.setBacks(context.ledger().state().acceptances()),
+                            losses.firstLoads());
         }
     }
 

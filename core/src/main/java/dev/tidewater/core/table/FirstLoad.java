@@ -8,4 +8,7 @@ import org.jspecify.annotations.Nullable;
 /// @param rowsId the [dev.tidewater.api.table.Rows#id] of what its records add up to
 /// @param ends where it ends in each partition
 /// @param topicId see [TableProgress#topicId]
-public record FirstLoad(String rowsId, List<TableProgress.Place> ends, @Nullable String topicId) {}
+public record FirstLoad(
+        String rowsId,
+        List<TableProgress.Place> ends,
+        @Nullable String topicId) {}

@@ -10,6 +10,8 @@ public final class FirstLoads {
     private volatile Map<String, FirstLoad> made = Map.of();
     private volatile boolean canBeStored = true;
 
+    /// Hears what the store holds.
+    ///
     /// @param isPossible false while some node could not read them in the store
     public void onStored(Map<String, FirstLoad> durable, boolean isPossible) {
         canBeStored = isPossible;

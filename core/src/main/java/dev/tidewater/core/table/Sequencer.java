@@ -128,7 +128,8 @@ public final class Sequencer {
             basis = state;
             layout.graph().tables().forEach(table -> outlooks.add(outlookOf(table)));
             if (stored != null) {
-                feeds().forEach(feed -> Optional.ofNullable(stored.get(feed.topic())).ifPresent(feed::beginWith));
+                feeds().forEach(feed ->
+                        Optional.ofNullable(stored.get(feed.topic())).ifPresent(feed::beginWith));
             }
         }
         boolean worked = false;
@@ -153,7 +154,8 @@ public final class Sequencer {
     }
 
     private boolean hasAllTables(TableState state) {
-        return layout.graph().tables().stream().allMatch(table -> state.progress().containsKey(table.topic()));
+        return layout.graph().tables().stream()
+                .allMatch(table -> state.progress().containsKey(table.topic()));
     }
 
     private Map<String, FirstLoad> madeLoads() {

@@ -45,7 +45,8 @@ public final class TableBoard {
 
     public void lead(AgreedClock clock, List<SetBack> setBacks, FirstLoads firstLoads) {
         LongSummaryStatistics spanMs = clock.spanMs();
-        mandate = new Mandate(clock, spanMs.getMin() - clock.nowMs(), spanMs.getMax() - spanMs.getMin(), setBacks, firstLoads);
+        mandate = new Mandate(
+                clock, spanMs.getMin() - clock.nowMs(), spanMs.getMax() - spanMs.getMin(), setBacks, firstLoads);
     }
 
     /// What a table lacks, if it waits for the operator.

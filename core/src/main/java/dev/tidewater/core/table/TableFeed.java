@@ -220,7 +220,8 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
             places = ends;
             firstLoad = isFirst ? new FirstLoad(rows.id(), ends, topicId) : null;
         } else if (!firstLoad.rowsId().equals(rows.id())) {
-            lack = new Lack("the table log was lost, and its topic no longer has the rows that the job began with", true);
+            lack = new Lack(
+                    "the table log was lost, and its topic no longer has the rows that the job began with", true);
         }
         draft = draftOn(rows);
         isLoading = false;

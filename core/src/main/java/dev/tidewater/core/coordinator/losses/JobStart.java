@@ -89,7 +89,8 @@ final class JobStart {
     }
 
     /// New records may have taken the offsets that the job passes over, or that a keyed table loads first.
-    private static boolean keepsItsStart(Partition partition, Damage damage, List<RestorePoint> points, Remains remains) {
+    private static boolean keepsItsStart(
+            Partition partition, Damage damage, List<RestorePoint> points, Remains remains) {
         JobSpec spec = damage.layout().spec();
         long start = spec.startOffset(partition);
         List<Long> loaded = spec.loadedBefore().getOrDefault(partition.topic(), List.of());

@@ -306,9 +306,7 @@ final class Lookout {
 
     private void writeClusterPage(boolean isRoundNew) {
         PartitionWatch watch = watches.of(layout.clusterLedger());
-        if (holdsStore()
-                && watch.hasLooked()
-                && logbook.lossIn(layout.clusterLedger()) == null) {
+        if (holdsStore() && watch.hasLooked() && logbook.lossIn(layout.clusterLedger()) == null) {
             pages.writeCluster(watch.held(), isRoundNew);
         }
     }
