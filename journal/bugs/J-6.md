@@ -17,7 +17,7 @@
 - **Fix.** `LoneTry` holds those threads before their next duty cycle. It lets them go after half a second of the try, unless that has tasks under way, and after 45 s in any case.
   A task at the hang is the try's own if they are still held. Otherwise any task leaves the input to an operator.
 - **Failed before.** A rule that excused the input for any task if other calls had run meanwhile. On a cluster they always have, so the scene `pool` no longer skipped the inputs whose own tasks loop.
-- **Cost.** Each try holds all of its worker for about 0.7 s. If it waits for tasks of its own, that lasts until it ends or hangs, and the other threads can lose their bins meanwhile. Each duty cycle counts itself in and out.
+- **Cost.** Each try holds all of its worker for about 0.7 s. If it waits for tasks of its own, that lasts until it ends or hangs. Each duty cycle counts itself in and out.
 - **Test.** `SharedPoolTest.norForATaskThatAnotherLanesCallStartsDuringItsTry`.
 
 ## A record on its way when an upgrade adds `records()`

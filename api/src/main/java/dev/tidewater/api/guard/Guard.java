@@ -241,7 +241,8 @@ public final class Guard {
         }
     }
 
-    /// Whether a long call has just been using up its time. Its thread is then late, but will not be for ever.
+    /// Whether a long call has just been using up its time, or a [LoneTry] has held this thread. It is then late, but
+    /// will not be for ever.
     public boolean isTimingCall() {
         return System.nanoTime() - timedNs < TIMED_LATELY_NS;
     }

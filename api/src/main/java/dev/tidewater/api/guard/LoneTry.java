@@ -58,6 +58,7 @@ public final class LoneTry implements AutoCloseable {
             }
             process.cycles.decrementAndGet();
             while (lone.holdsOthers()) {
+                own.timedNs = System.nanoTime(); // The wait has a limit, so the thread must not be taken for dead.
                 LockSupport.parkNanos(LOOK.toNanos());
             }
         }
