@@ -15,6 +15,7 @@ import dev.tidewater.api.guard.Guard;
 import dev.tidewater.api.guard.Hang;
 import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.coordinator.view.StuckView;
+import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.model.Formats;
@@ -24,6 +25,7 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.sim.cluster.Janitor;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.testing.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -209,6 +211,35 @@ class StaleDecisionsTest {
             scene.acceptLosses();
 
             assertThat(scene.standing()).containsExactly("timer in 3", "bad", "good");
+        }
+    }
+
+    /// The logbook tells of a loss, but the log has every record.
+    @Test
+    void soItDoesOnceTheRightDiskIsBack() {
+        try (Scene scene = scene(false)) {
+            scene.pass(70);
+            spoilTimer(scene, 3);
+            scene.await(() -> rejected(scene) == 1);
+            isMended = true;
+            scene.send("key", "good");
+            scene.pass(20);
+
+            scene.cluster.coordinators().getFirst().kill();
+            List<Logbook.Entry> entries = new ArrayList<>(scene.world.logbook().entries());
+            Sighting missed = new Logbook(entries)
+                    .expected().stream()
+                            .filter(seen -> seen.partition().equals(scene.source.name()))
+                            .findFirst()
+                            .orElseThrow();
+            entries.add(new Logbook.Found(0, 0, missed));
+            scene.world.logbook().putBack(entries);
+            scene.cluster.coordinators().getFirst().start();
+            scene.pass(20);
+            scene.acceptLosses();
+            scene.pass(20);
+
+            assertThat(scene.output()).containsExactly("timer in 3", "bad", "good");
         }
     }
 

@@ -74,10 +74,12 @@ record Damage(Layout layout, List<Sighting> losses, boolean followsUnknown, long
                         .anyMatch(this::mayChange);
     }
 
-    /// Whether that is so because Kafka has lost records, and not only because a bin or the job's time has to go back.
-    boolean takesInputOf(Stage stage) {
-        List<Sighting> real = losses.stream().filter(Sighting::hasGoneBack).toList();
-        return new Damage(layout, real, followsUnknown, Long.MAX_VALUE).mayChange(stage);
+    /// The part of it that is records which Kafka still lacks. The brokers may have been given the right disk since.
+    Damage stillMissing(Remains remains) {
+        List<Sighting> missing = losses.stream()
+                .filter(lost -> lost.hasGoneBack() && !remains.hasRegained(lost))
+                .toList();
+        return new Damage(layout, missing, followsUnknown, Long.MAX_VALUE);
     }
 
     /// An offset up to which the points' landmarks show a partition to be whole, or 0.

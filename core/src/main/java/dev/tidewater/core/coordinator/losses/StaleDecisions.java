@@ -4,7 +4,6 @@ import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.ledger.Rejection;
 import dev.tidewater.core.ledger.StuckInput;
-import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.Formats;
@@ -14,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /// Takes back what has been decided about inputs that may have failed only because of lost ones, so that the replay
 /// tries them again. Output before a point's first seal counts on no decisions but the point's own.
+///
+/// @param damage only what is [Damage#stillMissing]
 record StaleDecisions(Damage damage) {
     /// Whether there are any, so that the point serves only under its first seal.
     boolean existSince(RestorePoint point, Lane lane, Footing present) {
@@ -32,7 +33,7 @@ record StaleDecisions(Damage damage) {
         }
         boolean isLast = damage.layout().stage(lane.id().stage()).channels().stream()
                 .noneMatch(Channel.Exchange.class::isInstance);
-        boolean doubtsAll = damage.losses().stream().anyMatch(Sighting::hasGoneBack);
+        boolean doubtsAll = !damage.losses().isEmpty();
         return isLast && doubtsAll ? start.withoutRejections(isDecidedAnew(lane, start)) : start;
     }
 
@@ -61,6 +62,6 @@ record StaleDecisions(Damage damage) {
     /// A worker of an earlier release would still go by the decisions that it has read before.
     private boolean concern(Lane lane) {
         return lane.ledger().format() >= Formats.SIXTH
-                && damage.takesInputOf(damage.layout().stage(lane.id().stage()));
+                && damage.mayChange(damage.layout().stage(lane.id().stage()));
     }
 }
