@@ -13,6 +13,19 @@ Each row has three runs of 0.5.0 (8f96d5ed) and three of the named commit, in tu
 
 In the third to fifth rows, one run waited for the host's processors far more than the others did: the new code's first, and then twice the first of 0.5.0.
 
+## Latency
+
+`bench P1 --seconds 10 --extra-warm-up 10` ran three times each for 0.5.0 and 623d1123, in turn, with every output verified.
+
+| | 0.5.0 | With the fixes |
+|---|---|---|
+| Steady p99 of scores, ms | 21.0; 20.7; 19.8 | 18.9; 24.2; 19.7 |
+| Scores in the move, over steady | 1.24; 1.20; 1.29 | 1.24; 0.98; 1.13 |
+| Alerts in the move, over steady | 1.28; 1.49; 1.40 | 1.51; 1.06; 1.26 |
+| Fleets' windows in the move, over steady | **5.65**; 1.08; 1.11 | 0.18; **2.03**; 0.19 |
+
+A move of three seconds may hold no closing of the windows, which explains their lowest ratios.
+
 ## The default partitioning
 
 The suspect is 1bdd4157, the fix of [J-6](bugs/J-6.md), which keeps each waiting record's headers and timestamp. We first blamed its allocations. But `experiments/event-cost` with `-Dpartitioning=any` gave 731 ns an event for 0.5.0 and 747 ns with the fixes,

@@ -1,5 +1,6 @@
 package dev.tidewater.core.table;
 
+import dev.tidewater.api.SharedTable;
 import dev.tidewater.api.table.Row;
 import java.util.List;
 
@@ -7,10 +8,13 @@ import java.util.List;
 ///
 /// @param progress how far the topic is read once they have
 record Prospect(String topic, long atMs, List<Row> changes, TableProgress progress) {
+    /// About what it takes in memory, with each change counted like a table's row.
     long bytes() {
         return TableFold.RECORD_COST
                 + changes.stream()
-                        .mapToLong(row -> (long) row.key().length + (row.value() == null ? 0 : row.value().length))
+                        .mapToLong(row -> (long) SharedTable.ROW_BYTES
+                                + row.key().length
+                                + (row.value() == null ? 0 : row.value().length))
                         .sum();
     }
 }

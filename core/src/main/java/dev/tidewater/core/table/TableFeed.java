@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 /// No time is complete for a table that is known to lack a change. It is made whole from its topic if that keeps every
 /// key, and otherwise waits for the operator's consent.
 final class TableFeed implements OutsideReader.Guide, AutoCloseable {
+    /// A feed that has read on, and is no further behind its topic, is level with it.
+    private static final long LEVEL_MS = 10_000;
+
     /// Why the draft is not whole.
     ///
     /// @param mayMendItself whether the topic's settings may yet allow a load without consent
@@ -53,6 +56,7 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
     /// Where the partitions ended for the last sweep, while some have yet to be read that far.
     private List<TableProgress.Place> swept = List.of();
 
+    private long firstDueMs = Long.MAX_VALUE;
     private long presentMs;
     private long setBackMs;
 
@@ -146,7 +150,8 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
             lack = new Lack("its topic was made again", true);
         }
         topicId = log.topicId(topic());
-        tombstones.review(dueMs > nowMs, nowMs);
+        firstDueMs = Math.min(firstDueMs, dueMs);
+        tombstones.review(dueMs > firstDueMs && presentMs - levelMs < LEVEL_MS, nowMs);
         if (lack != null) {
             return mend(lack);
         }

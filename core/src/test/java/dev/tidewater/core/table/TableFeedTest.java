@@ -179,6 +179,21 @@ class TableFeedTest {
     }
 
     @Test
+    void norAfterAStopThatIsShorterThanTheDelay() {
+        topic.cleanup = new Cleanup(true, 1_000);
+        write(0, "deleted", "old");
+        run(10_000);
+        write(0, "deleted", null);
+        write(0, "other", "row");
+        stopFor(2_000);
+        topic.compactAway(0, 0, 1);
+        topic.cleanup = Cleanup.COMPACTED;
+        run(10_000);
+
+        assertThat(rowsAt(nowMs)).isEqualTo(Map.of("other", "row"));
+    }
+
+    @Test
     void aValueThatWasCompactedUnreadIsReported() {
         run(10_000);
         write(0, "k", "replaced");

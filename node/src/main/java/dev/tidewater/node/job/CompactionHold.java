@@ -3,6 +3,7 @@ package dev.tidewater.node.job;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +26,7 @@ public record CompactionHold(CheckpointStore store, Duration least, BiConsumer<S
     ///
     /// @param lag the one that the sink has
     public long heed(String sink, Duration lag, boolean isNeeded, long nowMs) throws IOException {
-        String file = "compaction-" + sink + ".1";
+        String file = heldFile(sink);
         boolean isHeld = isOn(lag);
         Held held = isHeld
                 ? PackedJson.find(store, FOLDER, file, Held.class).orElse(new Held(nowMs, least.toMillis()))
@@ -59,6 +60,18 @@ public record CompactionHold(CheckpointStore store, Duration least, BiConsumer<S
             PackedJson.put(store, FOLDER, file, present);
         }
         return toMs;
+    }
+
+    private static String heldFile(String sink) {
+        return "compaction-" + sink + ".1";
+    }
+
+    /// Lets the job of another store end a hold that this store's job has begun.
+    static void handOver(String sink, CheckpointStore from, CheckpointStore to) throws IOException {
+        Optional<Held> held = PackedJson.find(from, FOLDER, heldFile(sink), Held.class);
+        if (held.isPresent()) {
+            PackedJson.put(to, FOLDER, heldFile(sink), held.get());
+        }
     }
 
     public static boolean isOn(Duration lag) {

@@ -4,6 +4,7 @@ import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.OutputCount;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
+import dev.tidewater.core.model.Topic;
 import dev.tidewater.kafka.BlockingLog;
 import dev.tidewater.kafka.TopicIdentity;
 import dev.tidewater.kafka.TopicSetup;
@@ -68,6 +69,11 @@ public record RestoreUndoing(Savepoint savepoint, SavedCode former, Config confi
             int last = Math.max(lastIncarnation(restored), JobResize.incarnationAfter(restored));
             StoredLogbook logbook = StoredLogbook.of(formers, former.job());
             logbook.writeNow(new Logbook.Unrestored(last, OutputCount.noneOf(layout)));
+            for (Topic sink : layout.topics()) {
+                if (sink.isCompactedSink()) {
+                    CompactionHold.handOver(sink.name(), own, formers);
+                }
+            }
             new StoredAmendments(own).keepUnrestored();
             deleteTopics(restored, layout, replaced);
             JobRecord job = seen.amend(topics, newest -> newest.id().equals(restored.id()) ? replaced : newest);

@@ -26,6 +26,17 @@ class CompactionHoldTest {
     }
 
     @Test
+    void aJobThatComesBackEndsTheHoldOfItsSuccessor(@TempDir Path former) throws IOException {
+        assertThat(heed(true, 1_000)).isEqualTo(950);
+        CompactionHold.handOver(
+                "out", CheckpointStore.open(folder.toString()), CheckpointStore.open(former.toString()));
+        folder = former;
+
+        assertThat(heed(false, 9_000)).isEqualTo(950);
+        assertThat(lag).hasMillis(50);
+    }
+
+    @Test
     void aLagThatIsTooShortIsRaised() throws IOException {
         lag = Duration.ZERO;
         assertThat(heed(false, 1_000)).isEqualTo(1_000);
