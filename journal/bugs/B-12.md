@@ -8,3 +8,8 @@
 - **Rejected.** Doubting only the output from before the migration, since state that differs can first show much later. Doubting only jobs with JSON codecs, since a job's own code can call them unseen.
 - **Cost.** A wrong value in a migrated job gives 3 instead of 1, until it is checked from a savepoint.
 - **Tests.** `SavedStartTest`, which took over the case of `MigratedPastTest`.
+
+## Still open
+
+From a migrated job's start, `verify` says that it cannot judge, whether the output is right or a value is wrong. That is no limit, since a reference that ran the codecs of 0.1.0 for that part of the past could tell. No such fix has been tried.
+`SavedStartTest.aCheckFromTheStartTellsAWrongValueFromRightOnes` is expected to fail.

@@ -8,4 +8,12 @@
 - **Cost.** The leader may read several points back. It still does that alone, which we have not measured at size.
 - **Test.** `MixedPointsTest`.
 
-A lane that has no whole checkpoint from before the loss in any point, and whose earlier input is trimmed, cannot be computed again by any program.
+A lane that has no whole checkpoint from before the loss in any point, and whose earlier input is trimmed, cannot be computed again by any program if that is true of one of its bins.
+
+## Still open
+
+A second reading showed that the command refuses more than that.
+
+- Points are mixed by lane, and not by bin. So it refuses if every point has a damaged bin in one lane, although each bin is whole in some point. A fix has to choose checkpoints for each bin.
+  `MixedPointsTest.eachBinGoesBackToAPointThatIsWholeForIt` is expected to fail.
+- It also refuses if the lane's whole point precedes another accepted loss. That was found by reading, and has no test.

@@ -7,6 +7,14 @@
 - **Cost.** They do not go on by themselves.
 - **Test.** `LostDiskTest.twoBrokersWaitForTheThirdUntilAnOperatorGoesOnWithoutIt`, with three brokers. The script, with five, now gives the command and looks for every record.
 
+## Still open
+
+A second reading showed that the wait is not always needed. The argument of [K2-28](K2-28.md) needs the absent broker to form a quorum with one whose disk is old, which only a controller can.
+With all three controllers back, the in-sync replicas are known, and two of them that are present suffice. `Witnesses.demand` still asks for every replica, so partitions wait for `go-on-without` although nothing is lost.
+
+No fix has been tried. One has to give `CatchUp` each partition's in-sync replicas.
+`CatchUpTest.twoReplicasGoOnWithoutABrokerThatIsNoController` is expected to fail. It shows the rule without Kafka running, and with a fix it has to name those replicas too.
+
 ## Records that a reader missed right after the command
 
 One run read right after that election, missed 238 acknowledged records, and did not read again. Such records are late, and not lost.

@@ -33,6 +33,8 @@ It costs some seconds of abandoned output, and the pause of a restore. Each save
 - A job with no whole point from before that time can keep its state if all of its newest checkpoints precede that time (`RestoreLossTest.aGrownSourceHasAWayOnWithoutAnyPoint`).
   Its savepoint then has the bridges go on from their beginnings, unless a point still holds for them.
   Otherwise it needs an earlier savepoint. That is a true limit: the state that is left has had a key's later records without the earlier ones, and no state from before them is left to compute it from.
-- A savepoint needs all lanes in one version. The stop is moved to before an upgrade that was due within 10 s of it. If a lane began the version later still, and after the stop, the savepoint fails.
+- A savepoint needs all lanes in one version. The stop is moved to before an upgrade that was due within 10 s of it. If a lane began the version later still, and after the stop, the savepoint fails, and the job needs an earlier one.
+  That is an open bug, and no limit. `Growth.stopMs` goes by when the upgrade was due, and a fix has to go by when each lane began it.
+  `GrownSourceTest.aLaneThatBeginsAnUpgradeAfterTheStopDoesNotFailTheSavepoint` is expected to fail.
 
 `GrownSourceTest` shows it in the simulator, and `going-back/resized RELEASE wait:10 grow:4 back restore:4 check` on a real cluster.

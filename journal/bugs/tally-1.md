@@ -31,4 +31,15 @@
 A silent replica that was out of sync was excused after 300 ms, although it might be a new leader with records of its own. A bridge now waits for every replica that Kafka lists as alive.
 The test is `DeposedLeaderTest.aBridgeWaitsForALiveReplicaThatMayBeTheOnlyOneWithARecord`.
 
-What is left is a limit. If every broker that a worker can reach says that a replica is dead, the worker gets the same answers whether it is, or has come back and been elected unseen. To wait there is to stop for each dead broker.
+## Still open
+
+If every broker that a worker can reach says that a replica is dead, the worker gets the same answers whether it is, or has come back and been elected unseen.
+The bridge goes on, so a record that only that replica has counts as arriving later. This was first called a limit, and a second reading showed that it is none. Waiting is right in both cases, and only a topic with a `min.insync.replicas` of 1 needs it.
+
+No fix has been tried. One needs these parts:
+
+- The log has to know each bridged topic's `min.insync.replicas`, and keep it current, since an operator can lower it. `EndProof` has only the route, which comes from metadata without that setting.
+- Where it is 1, `EndProof` has to wait for a replica that is listed as dead too. A partition with one replica has no other, so it would never wait. Without the setting, the same rule would stop every bridge for each dead broker.
+- Such a topic's bridge then stops while any replica is dead. The status has to name that broker, for which Kafka gives no address, and the wait must not get workers evicted.
+
+`DeposedLeaderTest.aBridgeWaitsForAReplicaThatIsListedAsDeadAndAloneHasARecord` is expected to fail. With a fix, its scripted brokers also have to report the setting.

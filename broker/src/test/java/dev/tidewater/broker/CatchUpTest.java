@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -194,6 +195,30 @@ class CatchUpTest {
                 .hasMessageContainingAll("[2] do not answer", "go-on-without 2'");
         assertThatThrownBy(() -> catchUp(Map.of(0, EMPTY, 1, waiving(2)))).hasMessageContaining("go-on-without 0'");
         assertThat(catchUp(Map.of(0, WHOLE, 1, waiving(2)))).isTrue();
+    }
+
+    /// All three controllers are back. The partition's third replica is on broker 3, which is none and stays away.
+    /// A fix also has to be told that all three replicas were in sync, for which `CatchUp` has no parameter yet.
+    @Test
+    @KnownBug(id = "brokers-5", failsWith = "Brokers [3] do not answer")
+    void twoReplicasGoOnWithoutABrokerThatIsNoController() throws Exception {
+        segment(0, 0, "1a");
+        segment(1, 0, "1a", "1b");
+        List<InetSocketAddress> all =
+                new ArrayList<>(doors.stream().map(Door::address).toList());
+        try (Door away = new Door(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), disks.get(2), true)) {
+            away.open();
+            all.add(away.address());
+        }
+        Partition spread = new Partition(PARTITION.topic(), PARTITION.topicId(), 0, List.of(0, 1, 3));
+
+        assertThat(CatchUp.run(
+                        new Members(0, 3, all, all),
+                        disks.getFirst(),
+                        List.of(spread),
+                        Map.of(0, WHOLE, 1, WHOLE, 2, WHOLE)))
+                .isTrue();
+        assertThat(own()).containsExactly("0=1a", "1=1b");
     }
 
     @Test

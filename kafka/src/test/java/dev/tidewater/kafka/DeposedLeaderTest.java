@@ -215,6 +215,30 @@ class DeposedLeaderTest {
         assertThat(join(end)).isEqualTo(21);
     }
 
+    /// Broker 2 leads alone and has taken records, as a `min.insync.replicas` of 1 allows. The others list it as dead.
+    @Test
+    @KnownBug(id = "tally-1", failsWith = "the end of a partition whose leader is listed as dead")
+    void aBridgeWaitsForAReplicaThatIsListedAsDeadAndAloneHasARecord() {
+        brokers.forEach(broker -> broker.belief = new Belief(0, 4, List.of(0, 1), 10, 11));
+        brokers.forEach(broker -> broker.fenced = Set.of(2));
+        brokers.get(2).described = brokers.getFirst().belief;
+        elect(2);
+        log.close();
+        log = KafkaLog.open(new KafkaConfig(brokers.getFirst().address()));
+
+        CompletableFuture<Long> end = log.leadersEnd(PARTITION);
+        log.await(
+                "an answer or a wait",
+                Rig.TIMEOUT,
+                () -> end.isDone() || !log.silentFollowers().isEmpty());
+        brokers.get(2).described = null;
+        brokers.forEach(broker -> broker.fenced = Set.of());
+
+        assertThat(join(end))
+                .as("the end of a partition whose leader is listed as dead")
+                .isEqualTo(21);
+    }
+
     @Test
     void partitionsAreNotCountedWithoutABrokerThatMayLeadANewOne() throws IOException {
         brokers.get(2).close();

@@ -8,12 +8,18 @@ import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.savepoint.SavepointRun;
+import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.Signer;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.WorkerNode;
 import dev.tidewater.sim.cluster.World;
 import dev.tidewater.sim.log.Stored;
+import dev.tidewater.sim.world.Actor;
+import dev.tidewater.sim.world.Scheduler;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +72,40 @@ class GrownSourceTest {
 
             scene.replace();
             scene.demandRight();
+        }
+    }
+
+    /// An upgrade has reached only the first lane when the coordinators die. The others hear of it after the stop.
+    @Test
+    @KnownBug(id = "lanes-2", failsWith = "an upgrade had not begun in all lanes")
+    void aLaneThatBeginsAnUpgradeAfterTheStopDoesNotFailTheSavepoint() {
+        try (ResizeLossScene scene = new ResizeLossScene(1, 1_000)) {
+            World world = scene.job().world();
+            assertThat(world.layout().spec().lanes()).isGreaterThan(1);
+            scene.job().coordinators().forEach(Node::kill);
+            LaneId first = new LaneId(0, 0);
+            Actor sender = scene.job().workers().getFirst().machine().newActor();
+            sender.start(() -> Scheduler.SECOND);
+            new Control.Upgrade(new JobVersion(
+                            JobVersion.FIRST + 1,
+                            JobVersion.FIRST_ID,
+                            world.scheduler().wallMs() + 1_000))
+                    .appendTo(
+                            world.brokers()
+                                    .connect(sender)
+                                    .appender(world.input(first).name()),
+                            new Signer(world.layout().spec()),
+                            first);
+            scene.passMs(20_000);
+            scene.addPartitions();
+            scene.passMs(500);
+            scene.job().coordinators().forEach(Node::start);
+            scene.passMs(10_000);
+            assertThat(scene.accept(Recovery.GO_BACK)).isEmpty();
+
+            assertThat(scene.beginSavepoint("final", true)).isEmpty();
+            SavepointRun run = scene.awaitSavepoint();
+            assertThat(run.state()).as("%s", run.reason()).isEqualTo(SavepointRun.State.WHOLE);
         }
     }
 

@@ -11,6 +11,7 @@ import dev.tidewater.sim.cluster.Janitor;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.state.RealStore;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -24,23 +25,8 @@ class MixedPointsTest {
     void eachLaneGoesBackToAPointThatIsWholeForIt() throws IOException {
         try (Scene scene =
                 new Scene(DamagedStoreTest.realState(Setup.standard(2, 1).withStandbys(0)), 2)) {
-            Janitor.employ(scene.cluster, _ -> {}, 1);
-            scene.pass(5);
-            for (int round = 0; round < 4; round++) {
-                sendToBothLanes(scene);
-                scene.pass(330);
-            }
-            sendToBothLanes(scene);
-            scene.pass(30);
-            scene.source.trim(1);
-            long end = scene.source.end();
-            sendToBothLanes(scene);
-            scene.pass(30);
-
-            List<RestorePoint> points = scene.world.logbook().entries().stream()
-                    .filter(RestorePoint.class::isInstance)
-                    .map(RestorePoint.class::cast)
-                    .toList();
+            long end = runAndTrim(scene);
+            List<RestorePoint> points = pointsOf(scene);
             assertThat(points).hasSizeGreaterThan(1);
             RealStore store = (RealStore) scene.world.store();
             for (int index = 0; index < points.size(); index++) {
@@ -72,6 +58,60 @@ class MixedPointsTest {
                     .as("the counts in the lane that has lost a round, and in the other")
                     .containsExactly("6", "7");
         }
+    }
+
+    /// Two workers share the only lane, and each point lacks the checkpoint of one of them, in turn.
+    @Test
+    @KnownBug(id = "J-15", failsWith = "need files that are corrupt or gone in the store")
+    void eachBinGoesBackToAPointThatIsWholeForIt() throws IOException {
+        try (Scene scene =
+                new Scene(DamagedStoreTest.realState(Setup.standard(2, 1).withStandbys(0)), 1)) {
+            long end = runAndTrim(scene);
+            List<RestorePoint> points = pointsOf(scene);
+            RealStore store = (RealStore) scene.world.store();
+            for (int index = 0; index < points.size(); index++) {
+                List<String> manifests =
+                        manifestsOf(points.get(index), 0).stream().sorted().toList();
+                assertThat(manifests).hasSize(2).doesNotHaveDuplicates();
+                store.client().delete("lane-0-0", manifests.get(index % 2));
+            }
+            for (int index = points.size() - 2; index < points.size(); index++) {
+                List<String> manifests =
+                        manifestsOf(points.get(index), 0).stream().sorted().toList();
+                assertThat(store.client().list("lane-0-0")).contains(manifests.get(1 - index % 2));
+                assertThat(points.get(index).footing(new LaneId(0, 0)).starts())
+                        .allMatch(start -> start.current().offset() >= scene.source.start());
+            }
+            scene.world.brokers().goBack(scene.source, end);
+            scene.pass(10);
+
+            scene.acceptLosses();
+            assertThat(scene.leader().losses()).isNotEmpty().allMatch(loss -> loss.acceptedMs() != null);
+        }
+    }
+
+    /// Returns where the source's first partition ended before the last round.
+    private static long runAndTrim(Scene scene) {
+        Janitor.employ(scene.cluster, _ -> {}, 1);
+        scene.pass(5);
+        for (int round = 0; round < 4; round++) {
+            sendToBothLanes(scene);
+            scene.pass(330);
+        }
+        sendToBothLanes(scene);
+        scene.pass(30);
+        scene.source.trim(1);
+        long end = scene.source.end();
+        sendToBothLanes(scene);
+        scene.pass(30);
+        return end;
+    }
+
+    private static List<RestorePoint> pointsOf(Scene scene) {
+        return scene.world.logbook().entries().stream()
+                .filter(RestorePoint.class::isInstance)
+                .map(RestorePoint.class::cast)
+                .toList();
     }
 
     private static List<String> manifestsOf(RestorePoint point, int lane) {

@@ -41,6 +41,7 @@ import dev.tidewater.state.savepoint.SavepointManifest;
 import dev.tidewater.state.savepoint.SavepointWriter;
 import dev.tidewater.state.savepoint.ShareWriter;
 import dev.tidewater.state.store.CheckpointStore;
+import dev.tidewater.testing.KnownBug;
 import dev.tidewater.tools.Shard;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -135,6 +136,16 @@ class SavedStartTest {
     void rightOutputIsNotFailedForTheCodecsOfItsPast() throws Exception {
         run("1", "2", "3");
         assertThat(doubt(UnaryOperator.identity())).get(STRING).contains("codecs of 0.1.0", "--from");
+    }
+
+    @Test
+    @KnownBug(id = "B-12", failsWith = "codecs of 0.1.0")
+    void aCheckFromTheStartTellsAWrongValueFromRightOnes() throws Exception {
+        run("1", "2", "9");
+        assertThat(doubt(UnaryOperator.identity())).isEmpty();
+        assertThat(check(UnaryOperator.identity()).findings())
+                .extracting(Finding::kind)
+                .containsExactly(Finding.Kind.ALTERED);
     }
 
     @Test
