@@ -3,6 +3,7 @@ package dev.tidewater.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.testing.KnownBug;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import org.junit.jupiter.api.Tag;
@@ -30,6 +31,17 @@ class SeedsTest {
     @ValueSource(longs = {7674, 20012996, 505303})
     void aSeedThatFoundABugPasses(long seed) {
         assertThat(Seeds.run(seed, 1, 1, 1).failures()).isEmpty();
+    }
+
+    @Test
+    void aBridgeDoesNotWaitAtAGapThatItHasPassed() {
+        assertThat(Seeds.run(5000992, 1, 1, 1).failures()).isEmpty();
+    }
+
+    @Test
+    @KnownBug(id = "seed-5001130", failsWith = "SavepointsEqualReference")
+    void anEarlyRecordIsSavedWithTheTimestampThatTheCheckExpects() {
+        assertThat(Seeds.run(5001130, 1, 1, 1).failures()).isEmpty();
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ final class GapWatch {
     private final Set<Gap> open = new TreeSet<>(Gap.BY_PLACE);
     private final TombstoneLife tombstones;
     private Gaps recorded;
+    private IntToLongFunction handedOnTo = _ -> 0;
     private boolean hasBeenLevel;
     private boolean mindsDeletions;
     private long levelMs;
@@ -84,11 +86,17 @@ final class GapWatch {
     }
 
     private boolean passes(Gap gap, long excusedTo) {
-        boolean passes = gap.to() <= excusedTo || recorded.accepts(gap);
+        boolean passes = gap.to() <= excusedTo || recorded.accepts(gap) || isBehind(gap);
         if (!passes) {
             open.add(gap);
         }
         return passes;
+    }
+
+    /// One reader of a partition may find a gap that another has passed, as part of an accepted one that had grown.
+    /// The leader asks no consent for that.
+    private boolean isBehind(Gap gap) {
+        return gap.to() <= handedOnTo.applyAsLong(gap.partition());
     }
 
     /// Says whether the job reads the topic's deletions.
@@ -105,6 +113,10 @@ final class GapWatch {
 
     void beginTurn(long nowMs, Merge merge) {
         presentMs = nowMs;
+        handedOnTo = merge::positionIn;
+        if (isWaiting()) {
+            open.removeIf(this::isBehind);
+        }
         if (levelMs <= 0) {
             levelMs = presentMs;
         }
