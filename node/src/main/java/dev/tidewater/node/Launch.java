@@ -113,6 +113,8 @@ public record Launch(Role role, String name, Path configFile, Map<String, String
                 "-XX:CompileCommand=CompileThresholdScaling,dev.tidewater.core.bin.*::*,0.1",
                 // Compiled code would throw exceptions with no message, and job code can read that.
                 "-XX:-OmitStackTraceInFastThrow",
+                // Java holds a record's class softly once its `equals` has run, and with it a whole version of the job.
+                "-XX:SoftRefLRUPolicyMSPerMB=10",
                 "-XX:+UseCompactObjectHeaders",
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",

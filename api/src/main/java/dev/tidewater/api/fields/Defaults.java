@@ -12,21 +12,21 @@ import org.jspecify.annotations.Nullable;
 
 /// Makes the values that [Default] declares.
 public final class Defaults {
-    private static final ObjectMapper JSON = JsonMapper.builder()
+    private static final OwnMappers JSON = new OwnMappers(() -> OwnMappers.builder(new JsonMapper())
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS, DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
             .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-            .addModule(new Jdk8Module())
-            .build();
+            .addModule(new Jdk8Module()));
 
     private Defaults() {}
 
     /// A fresh one each time, since the job may change it.
     public static @Nullable Object valueOf(Field field, JavaType type) {
         String text = field.getAnnotation(Default.class).value();
+        ObjectMapper json = JSON.get(field.getDeclaringClass());
         try {
             return type.isEnumType() || type.hasRawClass(String.class)
-                    ? JSON.convertValue(text, type)
-                    : JSON.readValue(text, type);
+                    ? json.convertValue(text, type)
+                    : json.readValue(text, type);
         } catch (JsonProcessingException | IllegalArgumentException e) {
             throw new IllegalArgumentException(
                     "the @Default of field '%s' does not read as %s: %s"

@@ -47,7 +47,7 @@ record FieldsCodec<T>(Class<T> valueClass, Fields fields, boolean hasDefaults, F
         }
         try {
             return requireNonNull(
-                    (hasDefaults ? Mappers.FIRST_WITH_DEFAULTS : Mappers.FIRST)
+                    (hasDefaults ? Mappers.FIRST_WITH_DEFAULTS : Mappers.FIRST).get(valueClass)
                             .readValue(bytes, offset, length, valueClass),
                     "the stored JSON is null");
         } catch (IOException e) {

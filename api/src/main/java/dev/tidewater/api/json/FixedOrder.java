@@ -124,7 +124,8 @@ final class FixedOrder extends SimpleModule {
             List<String> texts = new ArrayList<>();
             for (Object element : set) {
                 ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-                try (JsonGenerator apart = Mappers.SECOND.createGenerator(bytes)) {
+                Class<?> owner = element == null ? Object.class : element.getClass();
+ try (JsonGenerator apart = Mappers.SECOND.get(owner).createGenerator(bytes)) {
                     apart.configure(
                             JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8.mappedFeature(),
                             provider.getAttribute(PLAIN_SETS) != null);

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /// Describes the JSON of a class, and has [JsonFlaws] look at each type in it.
 final class JsonForms {
     /// What Jackson caches while it is asked about odd types changes how it treats them later.
-    private final ObjectMapper mapper = Mappers.SECOND.copy();
+    private final ObjectMapper mapper = Mappers.SECOND.fresh();
 
     final JsonFlaws flaws = new JsonFlaws(mapper);
 

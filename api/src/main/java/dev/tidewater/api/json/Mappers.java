@@ -1,5 +1,6 @@
 package dev.tidewater.api.json;
 
+import dev.tidewater.api.fields.OwnMappers;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -10,7 +11,6 @@ import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.MapperFeature;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.cfg.CoercionAction;
@@ -33,47 +33,39 @@ import org.jspecify.annotations.Nullable;
 /// Jackson's settings under each of the [Rules].
 final class Mappers {
     /// Reads what Tidewater 0.1.0 stored, and is used for nothing else.
-    static final ObjectMapper FIRST = common(new JsonMapper(factory().build())).build();
+    static final OwnMappers FIRST = new OwnMappers(() -> common(new JsonMapper(factory().build())));
 
     /// The same from the sixth rules on.
-    static final ObjectMapper FIRST_WITH_DEFAULTS = common(
+    static final OwnMappers FIRST_WITH_DEFAULTS = new OwnMappers(() -> common(
                     new JsonMapper(factory().build()))
-            .addModule(AbsentFields.module(true))
-            .build();
+            .addModule(AbsentFields.module(true)));
 
     /// That of the rules before the fourth. Jobs replay their input with this, so what it does must never change.
-    static final ObjectMapper SECOND = strict(JsonMapper::new)
+    static final OwnMappers SECOND = new OwnMappers(() -> strict(JsonMapper::new)
             .addModule(new Times(Rules.FOURTH - 1))
             .addModule(new ExactInput(false))
-            .addModule(PatternedDates.module(Rules.FOURTH - 1))
-            .build();
+            .addModule(PatternedDates.module(Rules.FOURTH - 1)));
 
-    static final ObjectMapper FOURTH =
-            exact(Rules.FOURTH, strict(JsonMapper::new)).build();
+    static final OwnMappers FOURTH = new OwnMappers(() -> exact(Rules.FOURTH, strict(JsonMapper::new)));
 
-    static final ObjectMapper FIFTH = exact(Rules.FIFTH, strict(DocumentMapper::new))
-            .addModule(WholeNumbers.module())
-            .build();
+    static final OwnMappers FIFTH = new OwnMappers(() -> exact(Rules.FIFTH, strict(DocumentMapper::new))
+            .addModule(WholeNumbers.module()));
 
     /// Gives each key the bytes that the fifth rules did, since its state is stored under them.
-    private static final ObjectMapper SIXTH_FOR_KEYS =
-            sixth(strict(DocumentMapper::new)).build();
+    private static final OwnMappers SIXTH_FOR_KEYS = new OwnMappers(() -> sixth(strict(DocumentMapper::new)));
 
-    static final ObjectMapper SIXTH =
-            withExactDates().addModule(AbsentFields.module(false)).build();
+    static final OwnMappers SIXTH = new OwnMappers(() -> withExactDates().addModule(AbsentFields.module(false)));
 
-    private static final ObjectMapper SIXTH_WITH_FORMER_KEYS = withExactDates().build();
+    private static final OwnMappers SIXTH_WITH_FORMER_KEYS = new OwnMappers(Mappers::withExactDates);
 
-    private static final ObjectMapper SIXTH_WITH_FORMER_TOPICS =
-            forValues(strict(DocumentMapper::new)).build();
+    private static final OwnMappers SIXTH_WITH_FORMER_TOPICS = new OwnMappers(() -> forValues(strict(DocumentMapper::new)));
 
     /// Only for comparing two keys.
-    static final ObjectMapper REVEALING =
-            sixth(strict(DocumentMapper::new).addModule(new RevealedFields())).build();
+    static final OwnMappers REVEALING = new OwnMappers(() -> sixth(strict(DocumentMapper::new).addModule(new RevealedFields())));
 
     private Mappers() {}
 
-    static ObjectMapper of(int rules, @Nullable Use use, FormerJson former) {
+    static OwnMappers of(int rules, @Nullable Use use, FormerJson former) {
         if (rules >= Rules.SIXTH) {
             return use == Use.KEY
                     ? SIXTH_FOR_KEYS
@@ -150,7 +142,7 @@ final class Mappers {
     }
 
     private static JsonMapper.Builder common(JsonMapper mapper) {
-        return new JsonMapper.Builder(mapper)
+        return OwnMappers.builder(mapper)
                 .defaultLocale(Locale.US)
                 .enable(MapperFeature.SORT_PROPERTIES_ALPHABETICALLY)
                 .disable(MapperFeature.SORT_CREATOR_PROPERTIES_FIRST)

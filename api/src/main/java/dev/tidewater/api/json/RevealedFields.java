@@ -57,7 +57,7 @@ final class RevealedFields extends SimpleModule {
                 return all;
             }
             Set<String> usual = namesOf(
-                    UnseenFields.PLAIN.getSerializationConfig().introspect(type.getType()),
+                    UnseenFields.PLAIN.get(type.getBeanClass()).getSerializationConfig().introspect(type.getType()),
                     BeanPropertyDefinition::couldSerialize);
             List<BeanPropertyWriter> kept = new ArrayList<>(all);
             kept.removeIf(property -> !usual.contains(property.getName())

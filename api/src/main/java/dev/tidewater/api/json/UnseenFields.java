@@ -1,5 +1,6 @@
 package dev.tidewater.api.json;
 
+import dev.tidewater.api.fields.OwnMappers;
 import com.fasterxml.jackson.annotation.JacksonInject;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
@@ -11,6 +12,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.introspect.AnnotatedField;
@@ -37,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 /// @param unread those that no creator or setter can give a value from the JSON
 record UnseenFields(List<AnnotatedField> unwritten, List<AnnotatedField> unread) {
     /// Sees what Jackson does unaided.
-    static final ObjectMapper PLAIN = new ObjectMapper();
+    static final OwnMappers PLAIN = new OwnMappers(() -> OwnMappers.builder(new JsonMapper()));
 
     private static final UnseenFields NONE = new UnseenFields(List.of(), List.of());
 
@@ -47,11 +49,12 @@ record UnseenFields(List<AnnotatedField> unwritten, List<AnnotatedField> unread)
             if (JsonFlaws.isLibrary(raw) || raw.isRecord() || Enum.class.isAssignableFrom(raw) || raw.isHidden()) {
                 return NONE;
             }
-            JavaType type = PLAIN.constructType(raw);
+            ObjectMapper plain = PLAIN.get(raw);
+JavaType type = plain.constructType(raw);
             return new UnseenFields(
-                    unlessBroken(() -> inWriting(PLAIN.getSerializationConfig().introspect(type))),
+                    unlessBroken(() -> inWriting(plain.getSerializationConfig().introspect(type))),
                     unlessBroken(
-                            () -> inReading(PLAIN.getDeserializationConfig().introspect(type))));
+                            () -> inReading(plain.getDeserializationConfig().introspect(type))));
         }
     };
 
