@@ -214,7 +214,10 @@ final class ExactInput extends SimpleModule {
         }
 
         private static String nameOf(Enum<?> constant) {
-            return Mappers.SECOND.get(constant.getDeclaringClass()).valueToTree(constant).asText();
+            return Mappers.SECOND
+                    .get(constant.getDeclaringClass())
+                    .valueToTree(constant)
+                    .asText();
         }
     }
 

@@ -47,7 +47,8 @@ record FieldsCodec<T>(Class<T> valueClass, Fields fields, boolean hasDefaults, F
         }
         try {
             return requireNonNull(
-                    (hasDefaults ? Mappers.FIRST_WITH_DEFAULTS : Mappers.FIRST).get(valueClass)
+                    (hasDefaults ? Mappers.FIRST_WITH_DEFAULTS : Mappers.FIRST)
+                            .get(valueClass)
                             .readValue(bytes, offset, length, valueClass),
                     "the stored JSON is null");
         } catch (IOException e) {

@@ -125,7 +125,7 @@ final class FixedOrder extends SimpleModule {
             for (Object element : set) {
                 ByteArrayOutputStream bytes = new ByteArrayOutputStream();
                 Class<?> owner = element == null ? Object.class : element.getClass();
- try (JsonGenerator apart = Mappers.SECOND.get(owner).createGenerator(bytes)) {
+                try (JsonGenerator apart = Mappers.SECOND.get(owner).createGenerator(bytes)) {
                     apart.configure(
                             JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8.mappedFeature(),
                             provider.getAttribute(PLAIN_SETS) != null);

@@ -89,7 +89,9 @@ public final class JsonCodec<T> implements Codec<T> {
         form = forms.of(valueClass).with(forms.flawsIn(variant.use));
         losses = variant.use == null ? forms.flaws.losses() : List.of();
         boolean mayBeFormerKey = variant.mayBeStored && variant.former != FormerJson.NONE;
-        ObjectMapper mapper = Mappers.of(variant.rules, variant.use, mayBeFormerKey ? FormerJson.KEYS_AND_TOPICS : variant.former).get(valueClass);
+        ObjectMapper mapper = Mappers.of(
+                        variant.rules, variant.use, mayBeFormerKey ? FormerJson.KEYS_AND_TOPICS : variant.former)
+                .get(valueClass);
         // A date that may be stored stays the number that it has always been.
         ObjectWriter untyped =
                 variant.mayBeStored ? mapper.writer(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS) : mapper.writer();

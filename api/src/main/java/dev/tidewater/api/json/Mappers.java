@@ -1,6 +1,5 @@
 package dev.tidewater.api.json;
 
-import dev.tidewater.api.fields.OwnMappers;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -23,6 +22,7 @@ import com.fasterxml.jackson.databind.util.StdDateFormat;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import dev.tidewater.api.Nesting;
 import dev.tidewater.api.Use;
+import dev.tidewater.api.fields.OwnMappers;
 import dev.tidewater.api.graph.FormerJson;
 import dev.tidewater.api.graph.Rules;
 import java.io.IOException;
@@ -33,12 +33,12 @@ import org.jspecify.annotations.Nullable;
 /// Jackson's settings under each of the [Rules].
 final class Mappers {
     /// Reads what Tidewater 0.1.0 stored, and is used for nothing else.
-    static final OwnMappers FIRST = new OwnMappers(() -> common(new JsonMapper(factory().build())));
+    static final OwnMappers FIRST =
+            new OwnMappers(() -> common(new JsonMapper(factory().build())));
 
     /// The same from the sixth rules on.
-    static final OwnMappers FIRST_WITH_DEFAULTS = new OwnMappers(() -> common(
-                    new JsonMapper(factory().build()))
-            .addModule(AbsentFields.module(true)));
+    static final OwnMappers FIRST_WITH_DEFAULTS =
+            new OwnMappers(() -> common(new JsonMapper(factory().build())).addModule(AbsentFields.module(true)));
 
     /// That of the rules before the fourth. Jobs replay their input with this, so what it does must never change.
     static final OwnMappers SECOND = new OwnMappers(() -> strict(JsonMapper::new)
@@ -48,8 +48,8 @@ final class Mappers {
 
     static final OwnMappers FOURTH = new OwnMappers(() -> exact(Rules.FOURTH, strict(JsonMapper::new)));
 
-    static final OwnMappers FIFTH = new OwnMappers(() -> exact(Rules.FIFTH, strict(DocumentMapper::new))
-            .addModule(WholeNumbers.module()));
+    static final OwnMappers FIFTH =
+            new OwnMappers(() -> exact(Rules.FIFTH, strict(DocumentMapper::new)).addModule(WholeNumbers.module()));
 
     /// Gives each key the bytes that the fifth rules did, since its state is stored under them.
     private static final OwnMappers SIXTH_FOR_KEYS = new OwnMappers(() -> sixth(strict(DocumentMapper::new)));
@@ -58,10 +58,12 @@ final class Mappers {
 
     private static final OwnMappers SIXTH_WITH_FORMER_KEYS = new OwnMappers(Mappers::withExactDates);
 
-    private static final OwnMappers SIXTH_WITH_FORMER_TOPICS = new OwnMappers(() -> forValues(strict(DocumentMapper::new)));
+    private static final OwnMappers SIXTH_WITH_FORMER_TOPICS =
+            new OwnMappers(() -> forValues(strict(DocumentMapper::new)));
 
     /// Only for comparing two keys.
-    static final OwnMappers REVEALING = new OwnMappers(() -> sixth(strict(DocumentMapper::new).addModule(new RevealedFields())));
+    static final OwnMappers REVEALING =
+            new OwnMappers(() -> sixth(strict(DocumentMapper::new).addModule(new RevealedFields())));
 
     private Mappers() {}
 

@@ -57,7 +57,10 @@ final class RevealedFields extends SimpleModule {
                 return all;
             }
             Set<String> usual = namesOf(
-                    UnseenFields.PLAIN.get(type.getBeanClass()).getSerializationConfig().introspect(type.getType()),
+                    UnseenFields.PLAIN
+                            .get(type.getBeanClass())
+                            .getSerializationConfig()
+                            .introspect(type.getType()),
                     BeanPropertyDefinition::couldSerialize);
             List<BeanPropertyWriter> kept = new ArrayList<>(all);
             kept.removeIf(property -> !usual.contains(property.getName())

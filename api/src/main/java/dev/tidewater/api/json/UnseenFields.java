@@ -1,6 +1,5 @@
 package dev.tidewater.api.json;
 
-import dev.tidewater.api.fields.OwnMappers;
 import com.fasterxml.jackson.annotation.JacksonInject;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
@@ -12,7 +11,6 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.introspect.AnnotatedField;
@@ -20,7 +18,9 @@ import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.tidewater.api.fields.Fields;
+import dev.tidewater.api.fields.OwnMappers;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -50,7 +50,7 @@ record UnseenFields(List<AnnotatedField> unwritten, List<AnnotatedField> unread)
                 return NONE;
             }
             ObjectMapper plain = PLAIN.get(raw);
-JavaType type = plain.constructType(raw);
+            JavaType type = plain.constructType(raw);
             return new UnseenFields(
                     unlessBroken(() -> inWriting(plain.getSerializationConfig().introspect(type))),
                     unlessBroken(

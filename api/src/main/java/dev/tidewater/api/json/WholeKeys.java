@@ -32,7 +32,8 @@ final class WholeKeys {
                 : !back.equals(reader.readValue(bytes))
                         && key.getClass() == back.getClass()
                         && Arrays.equals(
-                                Mappers.REVEALING.get(declared).writeValueAsBytes(key), Mappers.REVEALING.get(declared).writeValueAsBytes(back));
+                                Mappers.REVEALING.get(declared).writeValueAsBytes(key),
+                                Mappers.REVEALING.get(declared).writeValueAsBytes(back));
         if (!isKept && !NullOptionals.areOnlyDifference(key, back)) {
             throw new IllegalArgumentException(
                     ("this %s would come back as another key: give a class with subclasses @JsonTypeInfo,"
