@@ -13,7 +13,7 @@ then been elected, was never asked ([tally-1](bugs/tally-1.md)). With three scri
 | Every replica must confirm. | It is exact, but one dead broker stops every lease, and so the job. Not built. |
 | Most replicas must confirm. | A follower that is cut off with the leader outvotes a successor that we can reach. Not built. |
 | Ask the controllers. | Clients cannot reach them on a managed cluster. Not built. |
-| Read each topic's `min.insync.replicas`, and excuse fewer silent replicas than that. | Kafka's default is 1, so a bridge's time would stand still in each restart of a broker. Not built. |
+| Read each topic's `min.insync.replicas`, and excuse fewer silent replicas than that. | Kafka's default is 1, so time stands still in each restart of a broker. Chosen later, for bridges alone. |
 | Ask every replica, take one later epoch as a veto, and excuse one silent replica that is out of sync. | Chosen. |
 
 ## Why the chosen rule is enough
@@ -21,7 +21,7 @@ then been elected, was never asked ([tally-1](bugs/tally-1.md)). With three scri
 A record is saved once two replicas have it. If a later leader has saved one, two replicas know its epoch, and at most one of them is excused. So the proof does not
 rest on the list of in-sync replicas at all. Tidewater's own topics acknowledge nothing before it is saved.
 
-A bridged topic may acknowledge a record that only its leader has. A bridge therefore waits for every replica that Kafka lists as alive. Other proofs wait 300 ms for its veto.
+A bridged topic may acknowledge a record that only its leader has. A bridge therefore waits for every replica that Kafka lists as alive. If the topic's `min.insync.replicas` is 1, it waits for a dead one too. Other proofs wait 300 ms for a live one's veto.
 
 ## Wrong guesses
 
@@ -32,5 +32,5 @@ The first version also took a replica for silent if it answered that the epoch w
 
 ## Cost
 
-Nothing while all replicas are in sync, or while the missing one is fenced. A replica that is catching up gets one request for each proof. If a worker cannot reach it,
+Nothing while all replicas are in sync. A fenced one holds up only the bridge of a topic that lets one replica acknowledge a record. A replica that is catching up gets one request for each proof. If a worker cannot reach it,
 each proof takes 300 ms, and a bridge waits. A partition with four or more replicas has no proof while two of them are down.

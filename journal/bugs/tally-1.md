@@ -31,15 +31,12 @@
 A silent replica that was out of sync was excused after 300 ms, although it might be a new leader with records of its own. A bridge now waits for every replica that Kafka lists as alive.
 The test is `DeposedLeaderTest.aBridgeWaitsForALiveReplicaThatMayBeTheOnlyOneWithARecord`.
 
-## Still open
+## A replica that is listed as dead
 
 If every broker that a worker can reach says that a replica is dead, the worker gets the same answers whether it is, or has come back and been elected unseen.
-The bridge goes on, so a record that only that replica has counts as arriving later. This was first called a limit, and a second reading showed that it is none. Waiting is right in both cases, and only a topic with a `min.insync.replicas` of 1 needs it.
+The bridge went on, so a record that only that replica had counted as arriving later. This was first called a limit, and a second reading showed that it is none.
 
-No fix has been tried. One needs these parts:
-
-- The log has to know each bridged topic's `min.insync.replicas`, and keep it current, since an operator can lower it. `EndProof` has only the route, which comes from metadata without that setting.
-- Where it is 1, `EndProof` has to wait for a replica that is listed as dead too. A partition with one replica has no other, so it would never wait. Without the setting, the same rule would stop every bridge for each dead broker.
-- Such a topic's bridge then stops while any replica is dead. The status has to name that broker, for which Kafka gives no address, and the wait must not get workers evicted.
-
-`DeposedLeaderTest.aBridgeWaitsForAReplicaThatIsListedAsDeadAndAloneHasARecord` is expected to fail. With a fix, its scripted brokers also have to report the setting.
+- **Fix.** While a replica is listed as dead, `EndProof` reads the topic's `min.insync.replicas`, at most every two seconds. If that is 1, or the job may not read it, a bridge waits for that replica too. The wait is no stall, so no worker is evicted, and `status` names the broker.
+- **Cost.** Such a topic's bridge stands still for as long as one of its brokers is down. A topic with one replica never waits, and nothing is asked while all replicas are alive.
+- **What it rests on.** The setting is the one that the reachable brokers know. If an operator lowers it while all of them are cut off from the controllers, only waiting for every dead broker of every topic would be safe.
+- **Tests.** `DeposedLeaderTest.aBridgeWaitsForAReplicaThatIsListedAsDeadAndAloneHasARecord` and the two cases after it, and `HeartbeatsTest`.

@@ -3,12 +3,14 @@ package dev.tidewater.kafka;
 import static dev.tidewater.kafka.LoopTime.MS;
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.log.DeadReplica;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// Passes on a leader's answer once it is known that the leader had not been replaced when the question was put.
 ///
@@ -16,7 +18,7 @@ import java.util.stream.Stream;
 /// refuses a request that names an earlier epoch than its own. So every replica is asked, and one refusal is a veto.
 ///
 /// All that are named as in sync have to confirm the epoch. That list may be stale too, so the others may stay silent
-/// only if they are too few to have saved a record among themselves.
+/// only if they are too few to have saved a record among themselves. In an outside topic, one may be enough for that.
 final class EndProof {
     /// Kafka drops a dead or frozen broker from the in-sync replicas when its session ends, by default after 9 s. This
     /// leaves time for a change of controller too. A follower that is silent for longer is taken to serve others.
@@ -36,7 +38,7 @@ final class EndProof {
     private final Route route;
     private final Routes routes;
     private final LoopTime time;
-    private final boolean awaitsAllAlive;
+    private final @Nullable LiveSettings outside;
     private final Function<Broker, CompletableFuture<Long>> ask;
     /// All are for `leaderEpoch`.
     private final Map<Broker, CompletableFuture<Long>> answers = new HashMap<>();
@@ -44,16 +46,19 @@ final class EndProof {
     private int leaderEpoch;
     private long dueNs = Long.MAX_VALUE;
     private long vetoDueNs = Long.MAX_VALUE;
+    /// Since when it has lacked only the word of a replica that is listed as dead.
+    private long deadSinceNs = Long.MAX_VALUE;
 
-    /// @param awaitsAllAlive whether a record counts that only one broker has, so that no live one can be done without
+    /// @param outside null unless a record counts that only one broker has. No live one can be done without then, and
+    ///     a dead one only if the topic's settings let no broker acknowledge a record alone.
     /// @param ask puts the question to one replica, naming the route's epoch
     EndProof(
             Route route,
             Routes routes,
             LoopTime time,
-            boolean awaitsAllAlive,
+            @Nullable LiveSettings outside,
             Function<Broker, CompletableFuture<Long>> ask) {
-        this.awaitsAllAlive = awaitsAllAlive;
+        this.outside = outside;
         this.routes = routes;
         this.time = time;
         this.route = route;
@@ -72,6 +77,15 @@ final class EndProof {
                 : answers.entrySet().stream()
                         .filter(answer -> !answer.getValue().isDone())
                         .map(Map.Entry::getKey);
+    }
+
+    /// The replica that is listed as dead, if that has kept it waiting for some seconds.
+    Stream<DeadReplica> awaitedDead(long nowNs) {
+        return deadSinceNs > nowNs - NAMED_NS
+                ? Stream.empty()
+                : route.outOfSync.stream()
+                        .filter(id -> !routes.brokersById().containsKey(id))
+                        .map(id -> new DeadReplica(route.partition.topic(), id));
     }
 
     /// Returns whether it is over.
@@ -117,16 +131,31 @@ final class EndProof {
         }
         dueNs = Math.min(dueNs, nowNs + DROPPED_NS);
         vetoDueNs = Math.min(vetoDueNs, nowNs + VETO_NS);
-        if (silent >= SAVING_REPLICAS || (awaitsAllAlive && mayBeVetoed)) {
+        if (silent >= SAVING_REPLICAS || (outside != null && mayBeVetoed)) {
+            deadSinceNs = Long.MAX_VALUE;
+            routes.refreshSoon();
+        } else if (isProved && silent > 0 && mayOneAcknowledge()) {
+            // That is no stall, since another worker would wait just the same.
+            dueNs = Long.MAX_VALUE;
+            deadSinceNs = Math.min(deadSinceNs, nowNs);
             routes.refreshSoon();
         } else if (isProved && (!mayBeVetoed || time.reached(vetoDueNs))) {
             result.complete(end.resultNow());
         }
     }
 
+    private boolean mayOneAcknowledge() {
+        if (outside == null) {
+            return false;
+        }
+        LiveSettings.Told told = outside.of(route.partition.topic());
+        return told == null || told.minInSync() < SAVING_REPLICAS;
+    }
+
     private void withdraw() {
         answers.values().forEach(answer -> answer.cancel(false));
         answers.clear();
+        deadSinceNs = Long.MAX_VALUE;
         vetoDueNs = Long.MAX_VALUE;
         dueNs = Long.MAX_VALUE;
     }

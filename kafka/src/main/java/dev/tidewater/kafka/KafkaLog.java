@@ -6,6 +6,7 @@ import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Beat;
 import dev.tidewater.core.log.Cleanup;
 import dev.tidewater.core.log.Cost;
+import dev.tidewater.core.log.DeadReplica;
 import dev.tidewater.core.log.FenceMemory;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Landmarks;
@@ -49,7 +50,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     private final TransactionMarkers transactionMarkers;
     private final FenceWatch fences;
     private final BrokerLimits limits;
-    private final Cleanups cleanups;
+    private final LiveSettings settings;
 
     private KafkaLog(KafkaConfig config) {
         bootstrap = config.bootstrap();
@@ -57,7 +58,8 @@ public final class KafkaLog implements Log, AutoCloseable {
         try {
             routes = new Routes(config, network);
             identity = new ProducerIdentity(config, network, routes);
-            offsets = new OffsetQueries(routes, time);
+            settings = new LiveSettings(routes, time);
+            offsets = new OffsetQueries(routes, time, settings);
             census = new PartitionCensus(routes, time);
             fetcher = new Fetcher(config, network, routes, offsets);
             landmarks = new KafkaLandmarks(routes, fetcher);
@@ -68,7 +70,6 @@ public final class KafkaLog implements Log, AutoCloseable {
             throw e;
         }
         limits = new BrokerLimits(routes, time);
-        cleanups = new Cleanups(routes, time);
         DirectMarkers direct = new DirectMarkers(routes);
         transactionMarkers = new TransactionMarkers(routes, time, direct);
         fences = new FenceWatch(
@@ -232,7 +233,8 @@ public final class KafkaLog implements Log, AutoCloseable {
 
     @Override
     public @Nullable Cleanup cleanup(String topic) {
-        return cleanups.of(topic);
+        LiveSettings.Told told = settings.of(topic);
+        return told == null ? null : told.cleanup();
     }
 
     @Override
@@ -295,6 +297,11 @@ public final class KafkaLog implements Log, AutoCloseable {
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    @Override
+    public List<DeadReplica> awaitedDead() {
+        return offsets.awaitedDead();
     }
 
     @Override

@@ -3,8 +3,10 @@ package dev.tidewater.kafka;
 import static dev.tidewater.kafka.LoopTime.MS;
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.log.DeadReplica;
 import dev.tidewater.core.log.Partition;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,10 +53,12 @@ final class OffsetQueries {
 
     private final Routes routes;
     private final LoopTime time;
+    private final LiveSettings settings;
     private final List<Query> unsent = new ArrayList<>();
     private final List<EndProof> proofs = new ArrayList<>();
 
-    OffsetQueries(Routes routes, LoopTime time) {
+    OffsetQueries(Routes routes, LoopTime time, LiveSettings settings) {
+        this.settings = settings;
         this.routes = routes;
         this.time = time;
     }
@@ -93,7 +97,7 @@ final class OffsetQueries {
                 route,
                 routes,
                 time,
-                bound == Bound.LEADERS_END,
+                bound == Bound.LEADERS_END ? settings : null,
                 replica -> ask(route, replica.equals(route.leader) ? bound : Bound.LEADERS_END, replica)));
         time.wakeAt(time.nowNs());
         return proofs.getLast().result;
@@ -121,6 +125,15 @@ final class OffsetQueries {
                 .map(Broker::toString)
                 .distinct()
                 .sorted()
+                .toList();
+    }
+
+    /// See [EndProof#awaitedDead].
+    List<DeadReplica> awaitedDead() {
+        return proofs.stream()
+                .flatMap(proof -> proof.awaitedDead(time.nowNs()))
+                .distinct()
+                .sorted(Comparator.comparing(DeadReplica::topic).thenComparingInt(DeadReplica::broker))
                 .toList();
     }
 

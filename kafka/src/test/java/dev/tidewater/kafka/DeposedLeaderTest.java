@@ -2,6 +2,7 @@ package dev.tidewater.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.log.DeadReplica;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.Partition;
@@ -13,10 +14,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Broker 0 leads, as far as it ever learns, and the log has had an answer from it.
 @Tag("slow")
@@ -217,26 +222,67 @@ class DeposedLeaderTest {
 
     /// Broker 2 leads alone and has taken records, as a `min.insync.replicas` of 1 allows. The others list it as dead.
     @Test
-    @KnownBug(id = "tally-1", failsWith = "the end of a partition whose leader is listed as dead")
     void aBridgeWaitsForAReplicaThatIsListedAsDeadAndAloneHasARecord() {
-        brokers.forEach(broker -> broker.belief = new Belief(0, 4, List.of(0, 1), 10, 11));
-        brokers.forEach(broker -> broker.fenced = Set.of(2));
+        listAsDead(1);
         brokers.get(2).described = brokers.getFirst().belief;
         elect(2);
-        log.close();
-        log = KafkaLog.open(new KafkaConfig(brokers.getFirst().address()));
 
         CompletableFuture<Long> end = log.leadersEnd(PARTITION);
         log.await(
                 "an answer or a wait",
                 Rig.TIMEOUT,
-                () -> end.isDone() || !log.silentFollowers().isEmpty());
+                () -> end.isDone() || !log.awaitedDead().isEmpty());
         brokers.get(2).described = null;
         brokers.forEach(broker -> broker.fenced = Set.of());
 
         assertThat(join(end))
                 .as("the end of a partition whose leader is listed as dead")
                 .isEqualTo(21);
+    }
+
+    @Test
+    void onlyABridgeWaitsForItAndOnlyUntilTheTopicIsKnownToNeedTwoReplicas() {
+        listAsDead(null);
+        CompletableFuture<Long> end = log.leadersEnd(PARTITION);
+        assertThat(join(log.provenEnd(PARTITION))).isEqualTo(10);
+        log.await(
+                "an answer or a wait",
+                Rig.TIMEOUT,
+                () -> end.isDone() || !log.awaitedDead().isEmpty());
+        assertThat(log.awaitedDead()).containsExactly(new DeadReplica(ScriptedBroker.TOPIC, 2));
+
+        brokers.forEach(broker -> broker.minInSync = 2);
+
+        assertThat(join(end)).isEqualTo(11);
+        assertThat(log.awaitedDead()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aTopicThatNeedsOneReplicaHoldsNoBridgeUpWhileAllAnswer(int replicas) throws IOException {
+        while (brokers.size() > replicas) {
+            brokers.removeLast().close();
+        }
+        List<Integer> all = IntStream.range(0, replicas).boxed().toList();
+        brokers.forEach(broker -> broker.belief = new Belief(0, 4, all, 10, 11));
+        brokers.forEach(broker -> broker.minInSync = 1);
+        reopen();
+        assertThat(join(log.leadersEnd(PARTITION))).isEqualTo(11);
+    }
+
+    /// Broker 2 is out of sync and fenced, as far as the log ever hears.
+    private void listAsDead(@Nullable Integer minInSync) {
+        for (ScriptedBroker broker : brokers) {
+            broker.belief = new Belief(0, 4, List.of(0, 1), 10, 11);
+            broker.fenced = Set.of(2);
+            broker.minInSync = minInSync;
+        }
+        reopen();
+    }
+
+    private void reopen() {
+        log.close();
+        log = KafkaLog.open(new KafkaConfig(brokers.getFirst().address()));
     }
 
     @Test

@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
@@ -68,6 +69,9 @@ final class ScriptedBroker implements AutoCloseable {
 
     /// The brokers whose sessions have ended, which Kafka no longer lists.
     volatile Set<Integer> fenced = Set.of();
+
+    /// The topic's `min.insync.replicas`, or null if the client may not read its settings.
+    volatile @Nullable Integer minInSync = 2;
 
     volatile Belief belief;
     /// What its metadata says, if that is not its belief.
@@ -131,6 +135,7 @@ final class ScriptedBroker implements AutoCloseable {
             case FETCH ->
                 fetch(FetchRequest.parse(new ByteBufferAccessor(body), header.apiVersion())
                         .data());
+            case DESCRIBE_CONFIGS -> settings(minInSync);
             default -> throw new AssertionError(header);
         };
     }
@@ -140,6 +145,19 @@ final class ScriptedBroker implements AutoCloseable {
         ApiKeys.clientApis().forEach(key -> answer.apiKeys().add(ApiVersionsResponse.toApiVersion(key)));
         newest.forEach((key, version) -> answer.apiKeys().find(key.id).setMaxVersion(version.shortValue()));
         return answer;
+    }
+
+    private static ApiMessage settings(@Nullable Integer minInSync) {
+        var result = new DescribeConfigsResponseData.DescribeConfigsResult().setResourceName(TOPIC);
+        if (minInSync == null) {
+            result.setErrorCode(Errors.TOPIC_AUTHORIZATION_FAILED.code());
+        } else {
+            result.configs()
+                    .add(new DescribeConfigsResponseData.DescribeConfigsResourceResult()
+                            .setName("min.insync.replicas")
+                            .setValue(minInSync.toString()));
+        }
+        return new DescribeConfigsResponseData().setResults(List.of(result));
     }
 
     private ApiMessage metadata(Belief now) {

@@ -122,6 +122,11 @@ public interface Log {
         return List.of();
     }
 
+    /// Those for which [#leadersEnd] has waited some seconds, since each may have acknowledged records on its own.
+    default List<DeadReplica> awaitedDead() {
+        return List.of();
+    }
+
     /// The partitions in which a reader waits at an open transaction, and for how long each has.
     default Map<Partition, Long> withheldMs() {
         return Map.of();

@@ -6,6 +6,7 @@ import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Beat;
 import dev.tidewater.core.log.Cleanup;
 import dev.tidewater.core.log.Cost;
+import dev.tidewater.core.log.DeadReplica;
 import dev.tidewater.core.log.FenceMemory;
 import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.Landmark;
@@ -264,6 +265,11 @@ public final class SplicedLog implements Log {
     @Override
     public List<String> silentFollowers() {
         return log.silentFollowers();
+    }
+
+    @Override
+    public List<DeadReplica> awaitedDead() {
+        return log.awaitedDead();
     }
 
     @Override

@@ -78,6 +78,7 @@ public final class MemoryLog implements Log {
     public long partitionsAgeMs;
     public Map<Partition, Long> withheldMs = Map.of();
     public List<String> silentFollowers = List.of();
+    public List<DeadReplica> awaitedDead = List.of();
     /// One for each reader that has been opened.
     public final List<Partition> reads = new ArrayList<>();
 
@@ -312,6 +313,11 @@ public final class MemoryLog implements Log {
     @Override
     public Map<Partition, Long> withheldMs() {
         return withheldMs;
+    }
+
+    @Override
+    public List<DeadReplica> awaitedDead() {
+        return awaitedDead;
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.tidewater.core.worker.report;
 
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.HiddenFields;
+import dev.tidewater.core.log.DeadReplica;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.Link;
 import dev.tidewater.core.message.SilentBrokers;
@@ -136,6 +137,11 @@ public final class Heartbeats {
         }
         for (String address : context.log().silentFollowers()) {
             String text = "it waits for the broker at " + address + ", which does not answer it";
+            problems.add(new WorkerMessage.Problem(null, BinSet.EMPTY, text));
+        }
+        for (DeadReplica dead : context.log().awaitedDead()) {
+            String text = "the bridge of %s waits for broker %d, which is down and may be the only one with some records. Start that broker, or give the topic a min.insync.replicas of 2 and let the job read its settings"
+                    .formatted(dead.topic(), dead.broker());
             problems.add(new WorkerMessage.Problem(null, BinSet.EMPTY, text));
         }
         context.log().withheldMs().forEach((partition, heldMs) -> {

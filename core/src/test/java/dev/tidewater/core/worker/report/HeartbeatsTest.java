@@ -2,6 +2,7 @@ package dev.tidewater.core.worker.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.log.DeadReplica;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.worker.Echo;
 import dev.tidewater.core.worker.WorkerRig;
@@ -42,6 +43,15 @@ class HeartbeatsTest {
         rig.work();
         assertThat(rig.leader.heartbeats.getLast().problems())
                 .anyMatch(problem -> problem.text().contains("waits for the broker at kafka-2:9092"));
+    }
+
+    @Test
+    void soIsADeadBrokerThatKeepsABridgeWaiting() {
+        rig.log.awaitedDead = List.of(new DeadReplica("orders", 2));
+        rig.time.nowMs = INTERVAL_MS;
+        rig.work();
+        assertThat(rig.leader.heartbeats.getLast().problems())
+                .anyMatch(problem -> problem.text().startsWith("the bridge of orders waits for broker 2"));
     }
 
     @Test
