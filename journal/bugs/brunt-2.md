@@ -4,5 +4,16 @@
 - **How it showed.** An input was rejected for a passing cause and sent again. Kafka started on an old disk, and then got the right one back. After `accept-loss` the input counted twice, and the output after it was replaced.
 - **Cause.** `StaleDecisions` went by the losses that had been seen, and did not ask whether the records were still missing.
 - **Fix.** It goes by `Damage.stillMissing`, which leaves out each loss whose batch is there again.
-- **Cost.** An acceptance reads one batch for each loss. If input is really lost, the replay still tries every rejection since the restore point again, so a reject that was sent again can then count twice.
+- **Cost.** An acceptance reads one batch for each loss.
 - **Test.** `StaleDecisionsTest.soItDoesOnceTheRightDiskIsBack`.
+
+## Input that is really lost
+
+- **Found by** reading, and then shown in the simulator. The replay tried every rejection since the point's checkpoints again, even if only much later input was lost. A reject that had been sent again then counted twice.
+- **Cause.** Nothing recorded which input a decision could rest on.
+- **Fix.** Each seal names every lane's latest decision from before it asked the partitions. The newest seal whose input is whole vouches for those and all earlier ones, and they stay. The newest 32 seals that were the first to name a decision are not thinned out.
+- **Options not built.** Keeping every rejected event would bring [ledger-1](ledger-1.md) back. A search for the second copy would miss one that was mended before it was sent, or that was lost and is then sent a third time.
+- **Cost.** A seal has one more field, which release 0.5.0 ignores, and the store holds up to 32 more seals.
+- **Still open,** if no whole seal lies between the rejection and the loss. Seals come about every two seconds in a small job. The reject is then abandoned output, and its input is tried again.
+  With several partitions no program can do better, since a lost record of another partition may or may not have come before that input and made it fail. A loss of only the input's own tail could be told apart, and that was not built.
+- **Tests.** `StaleDecisionsTest.aRejectThatWasSentAgainCountsOnceIfOnlyLaterInputIsLost`. `alsoIfTheLossBeginsBeforeTheNextSeal` is expected to fail.

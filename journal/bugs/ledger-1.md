@@ -3,7 +3,7 @@
 - **Found by** the outside check of a record of requests against the promises.
 - **How it showed.** An event made a cycle in a key's state, and a timer then overflowed the stack and was rejected. Kafka lost the event. After `accept-loss` the timer was rejected again without a call, and `verify` agreed.
 - **Cause.** Going back kept every decision. A parked input also stayed parked, so `stuck-inputs = skip` could reject it for a hang that no longer happened.
-- **Fix.** In a stage that lost input can reach, `StaleDecisions` takes back the decisions that the restore point lacks, and gives each parked input another try.
+- **Fix.** In a stage that lost input can reach, `StaleDecisions` takes back the decisions that the restore point lacks and [no whole seal vouches for](brunt-2.md), and gives each parked input another try.
   `skip --force` and `set-time-back` lose no input, and keep all decisions. `History`, which `verify` follows, forgets the same ones as the ledger.
 - **The point's first seal.** Output before a later seal may count on a decision that only the ledger has, so a point serves only under its first seal if there is any to take back.
   Cutting by the inputs' times would allow later seals, but rests on clocks.

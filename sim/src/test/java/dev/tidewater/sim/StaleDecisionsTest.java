@@ -33,6 +33,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// A timer breaks the job only because of an event, which Kafka then loses.
@@ -76,10 +77,10 @@ class StaleDecisionsTest {
         }
     }
 
-    /// Later seals of the point count on the first decision, which only the ledger has.
+    /// Only the ledger has the first decision, and output counts on it.
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aDecisionFromBeforeTheLossIsMadeAgain(boolean isInLaterStage) {
+    void aDecisionFromBeforeTheLossStillHolds(boolean isInLaterStage) {
         try (Scene scene = scene(isInLaterStage)) {
             scene.pass(70);
             spoilTimer(scene, 3);
@@ -243,6 +244,42 @@ class StaleDecisionsTest {
         }
     }
 
+    /// An old loss is found when most seals of its time have been thinned out.
+    @ParameterizedTest
+    @CsvSource({"false, 0", "true, 0", "false, 200"})
+    void aRejectThatWasSentAgainCountsOnceIfOnlyLaterInputIsLost(boolean isInLaterStage, int lostSeconds) {
+        assertThat(standingAfterResending(isInLaterStage, 6, lostSeconds)).containsExactly("frail", "good");
+    }
+
+    @Test
+    @KnownBug(id = "brunt-2", failsWith = "the answers to a reject that was sent again at once")
+    void alsoIfTheLossBeginsBeforeTheNextSeal() {
+        assertThat(standingAfterResending(false, 0, 0))
+                .as("the answers to a reject that was sent again at once")
+                .containsExactly("frail", "good");
+    }
+
+    private List<String> standingAfterResending(boolean isInLaterStage, int pauseSeconds, int lostSeconds) {
+        try (Scene scene = scene(isInLaterStage)) {
+            scene.pass(70);
+            scene.send("key", "frail");
+            scene.await(() -> rejected(scene) == 1);
+            isMended = true;
+            scene.pass(pauseSeconds);
+            scene.send("key", "frail");
+            long end = scene.source.end();
+            scene.send("other", "lost");
+            scene.pass(5 + lostSeconds);
+
+            lose(scene, end);
+            scene.send("key", "good");
+            scene.pass(5);
+
+            assertThat(scene.problems()).isEmpty();
+            return scene.standing();
+        }
+    }
+
     /// Returns the offset of the event that does the harm.
     private static long spoilTimer(Scene scene, int seconds) {
         scene.send("key", "timer in " + seconds);
@@ -302,6 +339,9 @@ class StaleDecisionsTest {
 
         @Override
         public void onEvent(String value, Context<String, String> context) {
+            if (value.equals("frail") && !isMended) {
+                throw new NoClassDefFoundError("Rare");
+            }
             if (value.startsWith("timer in ")) {
                 context.setTimer(context.timeMs() + 1_000 * Long.parseLong(value.substring(9)), 0);
             }

@@ -47,6 +47,11 @@ public final class Rejections {
             return each -> !inputs.contains(each.input());
         }
 
+        /// The inputs that were rejected no later than one, or none if that one is not kept.
+        public Stream<InputId> through(InputId last) {
+            return kept.reversed().stream().map(Rejection::input).dropWhile(input -> !input.equals(last));
+        }
+
         /// The total stays, so that [#lacksSomeSince] tells a later acceptance of them.
         Stored without(Predicate<Rejection> which) {
             return new Stored(total, kept.stream().filter(which.negate()).toList(), forgottenMs);

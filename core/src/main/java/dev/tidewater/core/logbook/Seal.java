@@ -1,7 +1,12 @@
 package dev.tidewater.core.logbook;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
+import dev.tidewater.core.model.LaneId;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -13,10 +18,27 @@ import java.util.stream.Stream;
 /// @param takenMs by the leader's wall clock, for operators alone
 /// @param ledMs for how long leaders had run since the first seal. Ages go by this, so no wrong clock ends a point.
 /// @param ends of the sinks, the exchanges and the sources' lanes
-public record Seal(PointId id, long takenMs, long ledMs, List<End> ends, List<Sighting> landmarks)
+/// @param decided each lane's latest rejection from before any partition was asked. All that led to it, and to the
+///     lane's earlier ones, lies before the landmarks.
+public record Seal(
+        PointId id,
+        long takenMs,
+        long ledMs,
+        List<End> ends,
+        List<Sighting> landmarks,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Decided> decided)
         implements Logbook.Sealed {
 
     public record End(Partition partition, long offset) {}
+
+    public record Decided(LaneId lane, InputId input) {}
+
+    /// One that vouches for no decision.
+    public Seal(PointId id, long takenMs, long ledMs, List<End> ends, List<Sighting> landmarks) {
+        this(id, takenMs, ledMs, ends, landmarks, List.of());
+    }
 
     /// The same, but whole only while these are too.
     public Seal with(Stream<Sighting> more) {
@@ -25,7 +47,8 @@ public record Seal(PointId id, long takenMs, long ledMs, List<End> ends, List<Si
                 takenMs,
                 ledMs,
                 ends,
-                Stream.concat(landmarks.stream(), more).distinct().toList());
+                Stream.concat(landmarks.stream(), more).distinct().toList(),
+                decided);
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.RestorePoint;
+import dev.tidewater.core.logbook.Seal;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
@@ -31,16 +32,8 @@ record PointBasis(RestorePoint point, Damage damage, Remains remains) implements
     ///
     /// @throws CompletionException if there is none whose input and files are whole
     static PointBasis choose(List<RestorePoint> newestFirst, Damage damage, Remains remains) {
-        List<PointBasis> all = newestFirst.stream()
-                .map(point -> new PointBasis(point, damage, remains))
-                .filter(PointBasis::precedesDivergences)
-                .filter(PointBasis::precedesStop)
-                .toList();
-        Predicate<Partition> isInput = partition -> damage.layout().tableLogs().contains(partition)
-                || damage.layout().stages().stream().anyMatch(stage -> stage.reads(partition));
-        // The proof of a loss takes a second, so one lost partition is asked about all points at once.
-        all.forEach(basis -> basis.holds(basis::isFirstLost));
-        Predicate<PointBasis> hasWholeInput = basis -> basis.isWholeIn(isInput);
+        List<PointBasis> all = candidates(newestFirst, damage, remains);
+        Predicate<PointBasis> hasWholeInput = PointBasis::hasWholeInput;
         return all.stream()
                 .filter(basis -> basis.isWhole() && basis.hasFiles())
                 .findFirst()
@@ -57,6 +50,34 @@ record PointBasis(RestorePoint point, Damage damage, Remains remains) implements
                                 "the restore points from before the loss need files that are corrupt or gone in the store",
                                 "files")
                         : refusal(whyNone(damage.layout()), "records"));
+    }
+
+    /// The decisions that the newest seal with whole input vouches for.
+    static List<Seal.Decided> decidedOnWholeInput(List<RestorePoint> newestFirst, Damage damage, Remains remains) {
+        List<RestorePoint> vouching = newestFirst.stream()
+                .filter(point -> !point.seal().decided().isEmpty())
+                .toList();
+        return candidates(vouching, damage, remains).stream()
+                .filter(PointBasis::hasWholeInput)
+                .findFirst()
+                .map(basis -> basis.point.seal().decided())
+                .orElse(List.of());
+    }
+
+    private static List<PointBasis> candidates(List<RestorePoint> points, Damage damage, Remains remains) {
+        List<PointBasis> all = points.stream()
+                .map(point -> new PointBasis(point, damage, remains))
+                .filter(PointBasis::precedesDivergences)
+                .filter(PointBasis::precedesStop)
+                .toList();
+        // The proof of a loss takes a second, so one lost partition is asked about all points at once.
+        all.forEach(basis -> basis.holds(basis::isFirstLost));
+        return all;
+    }
+
+    private boolean hasWholeInput() {
+        return isWholeIn(partition -> damage.layout().tableLogs().contains(partition)
+                || damage.layout().stages().stream().anyMatch(stage -> stage.reads(partition)));
     }
 
     private static String whyNone(Layout layout) {

@@ -52,7 +52,8 @@ final class RestorePoints {
     private record Resting() implements Phase {}
 
     /// @param footings those of a new point, or null if the seal is for an earlier one
-    private record Asking(Sealing sealing, @Nullable List<List<Footing>> footings) implements Phase {}
+    private record Asking(Sealing sealing, @Nullable List<List<Footing>> footings, List<Seal.Decided> decided)
+            implements Phase {}
 
     /// A writer may be the only one to have seen records that were lost before their partition was asked.
     private record Hearing(Logbook.Sealed entry, long sinceMs) implements Phase {}
@@ -177,7 +178,8 @@ final class RestorePoints {
             phase = switch (phase) {
                 case Resting _
                 when context.ledger().state().format() >= Formats.FIFTH && rounds.isDue(clock.nowMs()) -> beginRound();
-                case Asking(var sealing, var footings) when sealing.advance() -> seal(sealing, footings);
+                case Asking(var sealing, var footings, var decided)
+                when sealing.advance() -> seal(sealing, footings, decided);
                 case Hearing(var entry, long sinceMs)
                 when haveWritersRead(sinceMs) ->
                     entry instanceof RestorePoint point ? addRejections(point) : write(entry);
@@ -231,7 +233,15 @@ final class RestorePoints {
         }
         List<List<Footing>> footings = isStoreWhole && isPointDue() ? footings() : null;
         context.logbookCheckpoints().onSealing(footings);
-        return new Asking(Sealing.ofAll(context.layout(), context.log(), clock, watches), footings);
+        return new Asking(Sealing.ofAll(context.layout(), context.log(), clock, watches), footings, decided());
+    }
+
+    private List<Seal.Decided> decided() {
+        return lanes.stream()
+                .flatMap(lane -> lane.ledger().rejections().latest().stream()
+                        .limit(1)
+                        .map(last -> new Seal.Decided(lane.id(), last.input())))
+                .toList();
     }
 
     /// A store that was put back has the points of its backup, and lacks the files of those that are known.
@@ -285,13 +295,15 @@ final class RestorePoints {
                 .toList();
     }
 
-    /// Logs that have not grown need no new seal, unless it is to show where this term began.
-    private Phase seal(Sealing sealing, @Nullable List<List<Footing>> footings) {
+    /// Logs that have not grown need no new seal, unless it is to show where this term began, or a decision.
+    private Phase seal(Sealing sealing, @Nullable List<List<Footing>> footings, List<Seal.Decided> decided) {
         Optional<Seal> last = catalog.newestSeal();
         long term = catalog.term();
         List<Seal.End> ends = sealing.ends();
         if (footings == null
-                && last.filter(seal -> seal.id().term() == term && seal.ends().equals(ends))
+                && last.filter(seal -> seal.id().term() == term
+                                && seal.ends().equals(ends)
+                                && seal.decided().equals(decided))
                         .isPresent()) {
             return endRound();
         }
@@ -305,7 +317,8 @@ final class RestorePoints {
                 ends,
                 Stream.concat(sealing.landmarks(), lanes.stream().flatMap(this::readByCheckpoints))
                         .distinct()
-                        .toList());
+                        .toList(),
+                decided);
         obstacle = "a worker cannot read Kafka";
         return new Hearing(
                 footings == null

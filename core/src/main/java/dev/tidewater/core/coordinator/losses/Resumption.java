@@ -87,7 +87,8 @@ final class Resumption {
         lookout.lanes().forEach(lane -> presents.put(lane.id(), presentFooting(lane)));
         this.versions = new LostVersions(
                 Stream.concat(upgrades.stream(), logbook.upgrades().stream()), presents.values(), presentMs);
-        this.stale = new StaleDecisions(damage.stillMissing(remains));
+        this.stale = new StaleDecisions(
+                damage.stillMissing(remains), PointBasis.decidedOnWholeInput(points, damage, remains));
         // A replay has to decide again on rejections that are forgotten or stale, and can do so only after the seal.
         List<RestorePoint> usable = Stream.concat(
                         lookout.points().candidatesAfter(damage.losses()).stream(),

@@ -42,6 +42,7 @@ public final class PointCatalog {
 
     private static final long SHORTEST_INTERVAL_MS = 1_000;
     private static final int PROVEN_POINTS = 2;
+    private static final int SEALS_AFTER_DECISIONS = 32;
 
     /// A lane whose time is ahead by less can simply wait for the clock.
     public static final long LEAP_MS = 60_000;
@@ -225,9 +226,20 @@ public final class PointCatalog {
         Set<PointId> wanted = Stream.concat(essential(), forReach()).collect(Collectors.toSet());
         List<Logbook.Sealed> dropped =
                 new ArrayList<>(drop(id -> points.containsKey(id) && !wanted.contains(id) && isReplaced(id)));
-        dropped.addAll(drop(id ->
-                !points.containsKey(id) && (pointOf(id).isEmpty() || (!inherited.contains(id) && isCrowded(id)))));
+        Set<PointId> spared =
+                Stream.concat(inherited.stream(), afterDecisions()).collect(Collectors.toSet());
+        dropped.addAll(drop(
+                id -> !points.containsKey(id) && (pointOf(id).isEmpty() || (!spared.contains(id) && isCrowded(id)))));
         return dropped;
+    }
+
+    /// The newest of the seals that were the first to vouch for a decision. Each shows that no later loss caused it.
+    private Stream<PointId> afterDecisions() {
+        return seals.descendingMap().values().stream()
+                .gather(Gatherers.windowSliding(2))
+                .filter(pair -> !pair.getFirst().decided().equals(pair.getLast().decided()))
+                .limit(SEALS_AFTER_DECISIONS)
+                .map(pair -> pair.getFirst().id());
     }
 
     /// Forgets the oldest point that stays only for the reach, and returns it.

@@ -140,8 +140,9 @@ public final class Heartbeats {
             problems.add(new WorkerMessage.Problem(null, BinSet.EMPTY, text));
         }
         for (DeadReplica dead : context.log().awaitedDead()) {
-            String text = "the bridge of %s waits for broker %d, which is down and may be the only one with some records. Start that broker, or give the topic a min.insync.replicas of 2 and let the job read its settings"
-                    .formatted(dead.topic(), dead.broker());
+            String text =
+                    "the bridge of %s waits for broker %d, which is down and may be the only one with some records. Start that broker, or give the topic a min.insync.replicas of 2 and let the job read its settings"
+                            .formatted(dead.topic(), dead.broker());
             problems.add(new WorkerMessage.Problem(null, BinSet.EMPTY, text));
         }
         context.log().withheldMs().forEach((partition, heldMs) -> {
