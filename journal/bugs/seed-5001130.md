@@ -1,8 +1,7 @@
-# seed-5001130: a saved early record has another timestamp than the check expects
-
-**Open.**
+# seed-5001130: the simulator's check expected the wrong timestamp in a saved early record
 
 - **Found by** the simulator.
-- **How it shows.** A savepoint holds a record of an added source that has no version yet. Its timestamp is eight days before the one that `SavepointsEqualReference` expects. The run has wrong clocks.
-- **Likely cause.** The engine saves Kafka's own timestamp, and the check expects the corrected one. If so, the check is wrong. That has not been confirmed, and the check is unchanged.
-- **Test.** `SeedsTest.anEarlyRecordIsSavedWithTheTimestampThatTheCheckExpects`, which is expected to fail
+- **How it showed.** A savepoint held a record of an added source that had no version yet. Its timestamp was eight days before the one that `SavepointsEqualReference` expected. The run has wrong clocks.
+- **Cause.** The check was wrong, and the engine was right. `Received.timestampMs` is the timestamp that a consumer of the topic sees, and [the manual](../../docs/records.md#reading) calls it the record's Kafka timestamp. A correction changes only the time at which a record counts. The check took the corrected stamp for both.
+- **Fix.** The check takes the timestamp from the log, by the same method as the reference. It still compares every field exactly.
+- **Tests.** The seed is in `SeedsTest`. `ReshapingTest.anEarlyRecordKeepsTheTimestampThatAWrongClockGaveIt` needs no seed and no reference, and shows what the restored job reads.

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Upgrades that add sinks, stages and sources, together with losses in Kafka.
 class ReshapingTest {
@@ -180,6 +181,32 @@ class ReshapingTest {
             shop.restore(shop.stop(), shop.kafka(), Allowances.NONE, next, 2);
 
             assertThat(Shop.read(shop.kafka(), "added")).containsExactly("a b");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-8, 8})
+    void anEarlyRecordKeepsTheTimestampThatAWrongClockGaveIt(long daysAhead) throws IOException {
+        Graph first = Shop.graphOf(flow -> flow.source("in", Shop.TEXT, Shop.TEXT));
+        Graph next = Shop.graphOf(flow -> {
+            var in = flow.source("in", Shop.TEXT, Shop.TEXT);
+            flow.source("new", Shop.TEXT, Shop.TEXT)
+                    .records()
+                    .map(record -> Long.toString(record.timestampMs()))
+                    .sink("added", Shop.TEXT);
+            return in;
+        });
+        try (Shop shop = new Shop(1, first.within(first.wiring().extendedBy(next)))) {
+            SimPartition source = Shop.first(shop.kafka(), "new");
+            long stampMs = shop.kafka().brokers().wallMs() + daysAhead * 86_400_000;
+            source.setClock(_ -> stampMs);
+            shop.send(shop.kafka(), "new", "early");
+            shop.pass(5);
+            source.setClock(trueMs -> trueMs);
+            shop.pass(10);
+            shop.restore(shop.stop(), shop.kafka(), Allowances.NONE, next, 1);
+
+            assertThat(Shop.read(shop.kafka(), "added")).containsExactly(Long.toString(stampMs));
         }
     }
 

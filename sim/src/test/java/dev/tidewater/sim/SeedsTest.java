@@ -3,7 +3,6 @@ package dev.tidewater.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.testing.KnownBug;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import org.junit.jupiter.api.Tag;
@@ -39,8 +38,7 @@ class SeedsTest {
     }
 
     @Test
-    @KnownBug(id = "seed-5001130", failsWith = "SavepointsEqualReference")
-    void anEarlyRecordIsSavedWithTheTimestampThatTheCheckExpects() {
+    void anEarlyRecordIsSavedWithKafkasOwnTimestamp() {
         assertThat(Seeds.run(5001130, 1, 1, 1).failures()).isEmpty();
     }
 

@@ -231,9 +231,7 @@ public final class OutputEqualsReference implements Invariant {
                 origin == null
                         ? null
                         : new Input.Origin(laneOf(origin.lane()), origin.offset(), binOf(lane, payload.key())),
-                brokers.partition(layout.stage(lane.stage()).partition(lane.index()))
-                        .at(stored.offset())
-                        .envelope(origin != null));
+                asLogged(lane, stored).envelope(origin != null));
         if (payload.key() != null || !input.control()) {
             total = -1;
         }
@@ -259,6 +257,12 @@ public final class OutputEqualsReference implements Invariant {
             total = -1;
         }
         inputObservers.forEach(observer -> observer.accept(lane, stored));
+    }
+
+    /// A source's record with the stamp that a consumer of its topic sees.
+    Stored asLogged(LaneId lane, Stored dated) {
+        return brokers.partition(layout.stage(lane.stage()).partition(lane.index()))
+                .at(dated.offset());
     }
 
     /// Tells of each record of a source once the reference has taken it, with the stamp that counts.

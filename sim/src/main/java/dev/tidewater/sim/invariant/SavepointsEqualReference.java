@@ -190,7 +190,7 @@ public final class SavepointsEqualReference implements Invariant {
                                 lane.index(),
                                 record.offset(),
                                 Slice.of(record.payload().value()),
-                                record.envelope(false))));
+                                outputs.asLogged(lane, record).envelope(false))));
             }
         }
     }
