@@ -5,18 +5,22 @@ import static dev.tidewater.sim.world.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.LONG;
 
 import dev.tidewater.api.BridgeTime;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.KeyedStream;
 import dev.tidewater.api.Params;
 import dev.tidewater.api.TableTime;
+import dev.tidewater.api.graph.ChangePlace;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.log.Cleanup;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
@@ -378,6 +382,32 @@ class KeyedTablesTest {
                 .mapToLong(i -> answers.get(i).timestampMs() - sentMs.get(i))
                 .max()
                 .orElseThrow();
+    }
+
+    /// An earlier release may have copied a change that is dated up to an hour ahead.
+    @Test
+    void afterARollingUpgradeACopyOvertakesAnHourOfOlderChanges() {
+        try (Shop shop = Shop.heldAt(Formats.FIFTH, KeyedTablesTest::join)) {
+            shop.cluster.releaseFormat();
+            shop.pass(30);
+            long sentMs = shop.scheduler.wallMs();
+            shop.send(shop.kafka(), "rows", "latest");
+            shop.pass(2);
+
+            assertThat(topic(shop.kafka(), "job.bridge.rows").records())
+                    .filteredOn(copy -> copy.payload().key() != null)
+                    .singleElement()
+                    .extracting(
+                            copy -> requireNonNull(ChangePlace.in(copy.envelope(true)))
+                                    .overtakesToMs(),
+                            LONG)
+                    .isGreaterThanOrEqualTo(sentMs + Duration.ofHours(1).toMillis());
+        }
+    }
+
+    private static KeyedStream<String, String> join(Flow flow) {
+        var rows = flow.keyedTable("rows", TEXT, TEXT, TableTime.withHistory());
+        return flow.leftJoin("join", flow.source("in", TEXT, TEXT).byKey(TEXT), rows, (_, row) -> "" + row);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static dev.tidewater.sim.world.Scheduler.MS;
 import static dev.tidewater.sim.world.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -86,6 +87,9 @@ final class ResizeLossScene implements AutoCloseable {
 
     /// The last counts of the jobs that have been replaced.
     private final List<OutputCount> keptCounts = new ArrayList<>();
+
+    /// For each sink, the inputs that it had answered by the time of every backup that was put back.
+    private final Map<String, Set<Counting.Input>> settled = new HashMap<>();
 
     private boolean isQuiet;
     private long acceptedNs;
@@ -277,6 +281,10 @@ final class ResizeLossScene implements AutoCloseable {
                 .filter(partition -> !partition.name().topic().contains(".pulse"))
                 .filter(partition -> partition.end() > backup.getOrDefault(partition.name(), 0L))
                 .toList();
+        SINKS.forEach(sink -> settled.merge(sink, answeredBefore(sink, backup), (some, others) -> {
+            some.retainAll(others);
+            return some;
+        }));
         for (SimPartition partition : losing) {
             long end = backup.getOrDefault(partition.name(), 0L);
             first.brokers().goBack(partition, end);
@@ -286,6 +294,14 @@ final class ResizeLossScene implements AutoCloseable {
         }
         passMs(12_000);
         return !losing.isEmpty();
+    }
+
+    private Set<Counting.Input> answeredBefore(String sink, Map<Partition, Long> backup) {
+        return first.brokers().partitions(sink).stream()
+                .flatMap(partition -> partition.records().stream()
+                        .filter(record -> record.offset() < backup.getOrDefault(partition.name(), 0L)))
+                .map(record -> workload.inputOf(record.payload()))
+                .collect(toCollection(HashSet::new));
     }
 
     /// Says where the new records begin in those of the producers' partitions that the job has found to have lost some.
@@ -402,14 +418,16 @@ final class ResizeLossScene implements AutoCloseable {
         }
     }
 
-    /// An input from after the last acceptance counts once, and has one answer that stands.
+    /// An input that was answered before all losses, or came after the last acceptance, counts once. It has one answer
+    /// that stands.
     private void demandWhatIsNotGivenUp(
             String sink, Map<String, List<Counting.Input>> state, Set<Counting.Input> due, Standing standing) {
-        Predicate<Counting.Input> isLater = input -> input.atNs() > acceptedNs;
-        List<Counting.Input> later = due.stream().filter(isLater).toList();
-        assertThat(state.values().stream().flatMap(List::stream).filter(isLater))
-                .as("the later input behind %s", sink)
-                .containsExactlyInAnyOrderElementsOf(later);
+        Set<Counting.Input> earlier = settled.getOrDefault(sink, Set.of());
+        Predicate<Counting.Input> isSafe = input -> input.atNs() > acceptedNs || earlier.contains(input);
+        List<Counting.Input> safe = due.stream().filter(isSafe).toList();
+        assertThat(state.values().stream().flatMap(List::stream).filter(isSafe))
+                .as("the safe input behind %s", sink)
+                .containsExactlyInAnyOrderElementsOf(safe);
         assertThat(first.brokers().partitions(sink).stream()
                         .flatMap(partition -> partition.records().stream()
                                 .filter(record ->
@@ -417,9 +435,9 @@ final class ResizeLossScene implements AutoCloseable {
                         .map(Stored::payload)
                         .filter(answer -> !isQuestion(answer))
                         .map(workload::inputOf)
-                        .filter(isLater))
-                .as("the later input that is answered in %s", sink)
-                .containsExactlyInAnyOrderElementsOf(later);
+                        .filter(isSafe))
+                .as("the safe input that is answered in %s", sink)
+                .containsExactlyInAnyOrderElementsOf(safe);
     }
 
     private static boolean isQuestion(Stored.Payload answer) {

@@ -10,11 +10,13 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.sim.LoadedScene.Extra;
 import dev.tidewater.sim.LoadedScene.Load;
+import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Machine;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -48,17 +50,22 @@ class StarvedWorkersTest {
         }
     }
 
-    @Test
-    void workersThatWereEvictedGetBinsAgainAlthoughTheOthersAreOftenLate() {
+    @ParameterizedTest
+    @CsvSource({"1, 1", "3, 2"})
+    void workersThatWereEvictedGetBinsAgainAlthoughTheOthersAreOftenLate(int cutOff, int leastEvicted) {
         try (Scene scene = starve(4, 4, 2_500)) {
             feed(scene, 10);
-            Machine machine = scene.cluster.workers().getFirst().machine();
-            Runnable heal = scene.world.network().cut((from, _) -> machine.equals(from));
+            List<Machine> machines = scene.cluster.workers().stream()
+                    .limit(cutOff)
+                    .map(Node::machine)
+                    .toList();
+            Runnable heal =
+                    scene.world.network().cut((from, _) -> machines.stream().anyMatch(each -> each.equals(from)));
             feed(scene, 20);
             heal.run();
             feed(scene, 240);
 
-            assertThat(writers).hasSizeGreaterThan(4);
+            assertThat(writers).hasSizeGreaterThanOrEqualTo(4 + leastEvicted);
             assertThat(scene.leader().status().workers())
                     .extracting(StatusView.WorkerView::bins)
                     .containsExactly(1, 1, 1, 1);

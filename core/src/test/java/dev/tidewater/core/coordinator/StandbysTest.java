@@ -175,7 +175,7 @@ class StandbysTest {
         rig.run(5_000);
         rig.await(rig.leader().drain("w0"));
 
-        for (int second = 0, handed = BINS; second < 20; second++) {
+        for (int second = 0, handed = BINS; second < 12; second++) {
             long p99Us = handed > BINS / 40 ? 50_000 : 10_000;
             rig.writers.values().forEach(writer -> writer.p99Us = p99Us);
             int before = rig.worker("w0").bins();
@@ -308,7 +308,7 @@ class StandbysTest {
         if (standbys == 0) {
             rig.await(rig.leader().drain("w0"));
         }
-        rig.run(20_000);
+        rig.run(standbys == 0 ? 12_000 : 10_000);
         assertThat(rig.records(Follow.class).stream().map(Follow::bins).reduce(BinSet::union))
                 .contains(BinSet.range(256, 8_192));
 

@@ -25,6 +25,7 @@ import dev.tidewater.node.config.UserError;
 import dev.tidewater.testing.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
@@ -66,7 +67,8 @@ class ClaimsUnderAclsTest {
                 allow("seeing", AclOperation.ALL, "seeing.", PatternType.PREFIXED),
                 allow("seeing", AclOperation.DESCRIBE, "*", PatternType.LITERAL),
                 allow("blind", AclOperation.ALL, "blind.", PatternType.PREFIXED),
-                allow("blind", AclOperation.ALL, "out", PatternType.LITERAL));
+                allow("blind", AclOperation.ALL, "out", PatternType.LITERAL),
+                allow("blind", AclOperation.ALL, "fleet.scores", PatternType.LITERAL));
         try (Admin admin = Admin.create(as(Secured.ADMIN).clientProperties())) {
             admin.createAcls(rights).all().get();
             Waits.until(
@@ -127,6 +129,19 @@ class ClaimsUnderAclsTest {
         }
 
         assertThat(refusalOf("blind", new Copying("blind", sink))).hasMessageContaining("has been written to");
+    }
+
+    @Test
+    void creatingAJobIsEnoughToMarkSuchASink(@TempDir Path store) throws Exception {
+        createUnlabelled("fleet.scores");
+        Map<String, String> values = new HashMap<>(
+                Map.of("job", "fleet", "kafka", brokers.bootstrap(), "store", store.toString(), "lanes", "1"));
+        values.put("exchange-lanes", "1");
+        settings.client(Secured.ADMIN).forEach((name, value) -> values.put("kafka." + name, value));
+        var _ = JobCreation.ensure(Config.empty().with(values), _ -> {});
+
+        assertThat(refusalOf("blind", new Copying("blind", "fleet.scores")))
+                .hasMessageContaining("has been written to");
     }
 
     @Test

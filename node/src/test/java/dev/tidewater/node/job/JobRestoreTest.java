@@ -333,10 +333,10 @@ class JobRestoreTest {
 
     @Test
     void aRestoreIsUndoneOnlyOnceKafkaHasGoneBackPastItsSavepoint() throws IOException {
-        Config config = config("back", "List");
+        Config config = config("back", "List").with(Map.of("param.compacted", "yes"));
         JobRecord first = JobCreation.ensure(config, _ -> {});
         Layout layout = first.layout(JobCode.load(config), config);
-        append("back-in");
+        append("back-in", "back-changes");
         String url = save(config, first, "back-last", 0L, 1);
         Config next = config.with(Map.of("store", dir.resolve("back-2").toString()));
         JobRecord second = restore(url, next, Map.of());
@@ -354,10 +354,25 @@ class JobRestoreTest {
         var _ = second.amend(kafka, _ -> earlier);
         assertThat(RestoredRecord.regain(earlier, next, kafka).id()).isEqualTo(second.id());
 
+        Duration ownLag = Duration.ofDays(9);
+        Duration heldLag = lagAfterHold(next.store(), ownLag, true);
+
         assertThat(undo(url, next)).isEqualTo(earlier);
+        assertThat(lagAfterHold(config.store(), heldLag, false))
+                .as("the lag that the sink had before the restored job held its compaction")
+                .isEqualTo(ownLag);
         assertThat(undo(url, next)).as("when it is given again").isEqualTo(earlier);
         assertThat(RestoredRecord.regain(earlier, next, kafka)).isEqualTo(earlier);
         assertThat(RestoreUndoing.lastIncarnation(earlier)).isEqualTo(2);
+    }
+
+    private static Duration lagAfterHold(String url, Duration lag, boolean isNeeded) throws IOException {
+        List<Duration> set = new ArrayList<>();
+        try (CheckpointStore store = CheckpointStore.attach(url)) {
+            var _ = new CompactionHold(store, Duration.ofDays(1), (_, wanted) -> set.add(wanted))
+                    .heed("back-latest", lag, isNeeded, TIME_MS);
+        }
+        return set.getLast();
     }
 
     private static JobRecord withTopics(JobRecord job, Map<String, TopicIdentity> topics) {
