@@ -32,7 +32,7 @@
 ## Still open
 
 - **Kafka serves the batch to other consumers** until the patrol reaches it (`OpenBrokerBugsTest`). Kafka sends a file's bytes straight to the socket, so only a patch of its read path can prevent that. We decided against [further patches](../running-damage.md), so this is no true limit.
-- **A lowered offset or a changed epoch can pass for a loss,** as can a raised offset at the end of a fetch or a bad length. The leader's answer is then one that a real loss gives too. `StandInTest` pins the first two.
+- **A lowered offset or a changed epoch can pass for a loss,** as can a raised offset at the end of a fetch, or [in rare cases a bad length](brunt-3.md). The leader's answer is then one that a real loss gives too. `StandInTest` pins the first two.
   We built a second opinion: at any hole, a reader of committed records tried the followers before it believed the leader. The lane then got the batch with the lowered offset.
   But `aHoleOnTheLeaderAloneIsALoss` failed, since the patrol of the sinks no longer saw a hole that their consumers do see. It was undone.
   Giving it to lanes alone was not built. An accepted hole would be filled or not, by which followers answer, and two replays would differ.

@@ -30,6 +30,12 @@ final class BatchHeaders {
         return isSound ? landmark(fetched, at) : null;
     }
 
+    /// Where the batch after the [#first] begins in the log, even if it is cut short, or -1.
+    static long secondOffset(ByteBuffer fetched) {
+        int at = endOf(fetched, fetched.position());
+        return fetched.limit() - at >= Long.BYTES ? fetched.getLong(at) : -1;
+    }
+
     /// The last complete batch of a fetch whose checksums have been checked, if it has any.
     static @Nullable Landmark last(ByteBuffer fetched) {
         int last = -1;

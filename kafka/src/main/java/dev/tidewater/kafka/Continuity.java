@@ -13,6 +13,17 @@ import org.jspecify.annotations.Nullable;
 /// Sees that a reader goes on in the log that it has read so far. At each new [Contact] it has the reader fetch its
 /// last batch again, before any other.
 final class Continuity {
+    /// What an answer to a question shows.
+    enum Finding {
+        NOTHING,
+        DAMAGE,
+        LOSS;
+
+        static Finding lossIf(boolean isLost) {
+            return isLost ? LOSS : NOTHING;
+        }
+    }
+
     /// What the fetch in flight asks.
     private enum Question {
         /// The records that follow.
@@ -34,6 +45,8 @@ final class Continuity {
     private @Nullable Contact trusted;
     private @Nullable Contact asked;
     private Question question = Question.NONE;
+    /// Comes before the question, once the broker has found nothing from the landmark on.
+    private @Nullable EdgeSearch search;
 
     /// @param compactionLag null if the topic is never compacted
     /// @param presentMs by the clock that compaction goes by. While it is empty, no hole is too young.
@@ -80,17 +93,37 @@ final class Continuity {
             return fetch;
         }
         if (question == Question.NONE || !isSame) {
-            question = Question.CONTENT;
+            askAnew();
+        }
+        if (search != null) {
+            return fetch.setFetchOffset(search.next());
         }
         return question == Question.CONTENT
                 ? fetch.setFetchOffset(seen.offset())
                 : fetch.setFetchOffset(seen.offset() + 1).setLastFetchedEpoch(seen.leaderEpoch());
     }
 
-    /// Takes in an answer to a question that came with no error, and returns whether it shows a loss.
+    /// Takes in an answer to a question that came with no error.
     ///
     /// @param emptyUntil the answer proves that the log has no batch from the asked offset up to this one, or is -1
-    boolean showsLoss(PartitionData answer, Landmark landmark, long emptyUntil) {
+    Finding judge(PartitionData answer, Landmark landmark, long emptyUntil) {
+        ByteBuffer fetched = answer.records() instanceof MemoryRecords batches ? batches.buffer() : null;
+        if (search != null) {
+            search.onAnswer(fetched, emptyUntil);
+        } else if (question == Question.CONTENT && emptyUntil > landmark.offset() && !mayLack(landmark)) {
+            search = new EdgeSearch(answer.logStartOffset(), landmark.offset());
+        } else {
+            return Finding.lossIf(showsLoss(answer, fetched, landmark, emptyUntil));
+        }
+        if (!search.isOver()) {
+            return Finding.NOTHING;
+        }
+        Finding finding = search.hidesBatch() ? Finding.DAMAGE : Finding.LOSS;
+        search = null;
+        return finding;
+    }
+
+    private boolean showsLoss(PartitionData answer, @Nullable ByteBuffer fetched, Landmark landmark, long emptyUntil) {
         if (question != Question.CONTENT) {
             // An epoch may also be missing because compaction left nothing of it. It then ends later.
             boolean diverges = answer.divergingEpoch().epoch() >= 0
@@ -102,7 +135,6 @@ final class Continuity {
             }
             return diverges;
         }
-        ByteBuffer fetched = answer.records() instanceof MemoryRecords batches ? batches.buffer() : null;
         Landmark found = fetched == null ? null : BatchHeaders.first(fetched);
         if (emptyUntil > landmark.offset()) {
             return onHole(landmark);
@@ -119,21 +151,37 @@ final class Continuity {
     /// Returns whether a hole in the landmark's place is a loss by itself.
     private boolean onHole(Landmark landmark) {
         question = Question.EPOCH;
+        return !mayLack(landmark);
+    }
+
+    /// Whether compaction may have removed that batch.
+    private boolean mayLack(Landmark landmark) {
         boolean isTooYoung = compactionLagMs > 0
                 && landmark.whole()
                 && presentMs.get().stream().anyMatch(nowMs -> nowMs - landmark.timestampMs() < compactionLagMs);
-        return !mayBeCompacted || isTooYoung;
+        return mayBeCompacted && !isTooYoung;
+    }
+
+    /// Whether the last fetch was for an offset before the landmark.
+    boolean isSearching() {
+        return search != null;
+    }
+
+    private void askAnew() {
+        question = Question.CONTENT;
+        search = null;
     }
 
     /// Ends the questions for this contact.
     void pass() {
         question = Question.NONE;
+        search = null;
         trusted = asked;
     }
 
     /// Has the next fetch ask about the landmark again, whatever its contact.
     void distrust() {
-        question = Question.CONTENT;
+        askAnew();
         trusted = null;
     }
 

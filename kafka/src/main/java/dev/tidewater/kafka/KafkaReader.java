@@ -10,6 +10,7 @@ import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.RewoundException;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.log.TrimmedException;
+import dev.tidewater.kafka.Continuity.Finding;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -340,6 +341,9 @@ final class KafkaReader implements LogReader {
         Landmark seen = continuity.seen();
         if (closed || gap != null) {
             return false;
+        } else if (error == Errors.OFFSET_OUT_OF_RANGE && continuity.isSearching()) {
+            continuity.distrust();
+            onLost();
         } else if (error == Errors.OFFSET_OUT_OF_RANGE && !standIn.isOn()) {
             rangeCheck = fetcher.checkRange(
                     route, askedOffset, seen == null ? Landmark.reached(askedOffset - 1) : seen, askedLeaderEpoch);
@@ -387,10 +391,13 @@ final class KafkaReader implements LogReader {
 
     /// Returns whether the reader may go on.
     private boolean judge(PartitionData answer, Landmark seen, boolean isBare) {
-        if (answer.records() instanceof MemoryRecords batches
-                && BatchHeaders.beginsDamaged(batches.buffer(), askedOffset, answer.highWatermark())) {
+        Finding finding = answer.records() instanceof MemoryRecords batches
+                        && BatchHeaders.beginsDamaged(batches.buffer(), askedOffset, answer.highWatermark())
+                ? Finding.DAMAGE
+                : continuity.judge(answer, seen, isBare ? endOf(answer) : -1);
+        if (finding == Finding.DAMAGE) {
             avoid(answer);
-        } else if (continuity.showsLoss(answer, seen, isBare ? endOf(answer) : -1)) {
+        } else if (finding == Finding.LOSS) {
             if (standIn.isOn()) {
                 continuity.distrust();
                 avoid(answer);

@@ -189,18 +189,27 @@ final class ScriptedBroker implements AutoCloseable {
                         .setPartitions(List.of(batches.isEmpty() ? remote(request) : local(batches, offset)))));
     }
 
-    /// Like Kafka, it searches by the offsets in the batches, and ends by its own count.
+    /// Like Kafka, it searches by the offsets in the batches, and ends by its own count. It finds nothing behind a bad
+    /// length, nor that batch itself if the length is far too great.
     private FetchResponseData.PartitionData local(List<byte[]> log, long offset) {
         int end = log.size() + missingBatches;
         ByteArrayOutputStream served = new ByteArrayOutputStream();
-        log.stream()
-                .dropWhile(batch -> offset >= end || ByteBuffer.wrap(batch).getLong() < offset)
-                .forEach(served::writeBytes);
+        int first = offset < end ? 0 : log.size();
+        while (first < log.size() && ByteBuffer.wrap(log.get(first)).getLong() < offset) {
+            first = excessLength(log.get(first)) == 0 ? first + 1 : log.size();
+        }
+        if (first < log.size() && excessLength(log.get(first)) <= 1) {
+            log.subList(first, log.size()).forEach(served::writeBytes);
+        }
         return new FetchResponseData.PartitionData()
                 .setErrorCode((offset > end ? Errors.OFFSET_OUT_OF_RANGE : Errors.NONE).code())
                 .setHighWatermark(end)
                 .setLastStableOffset(end)
                 .setRecords(MemoryRecords.readableRecords(ByteBuffer.wrap(served.toByteArray())));
+    }
+
+    private static int excessLength(byte[] batch) {
+        return BatchFormat.LEADER_EPOCH + ByteBuffer.wrap(batch).getInt(BatchFormat.LENGTH) - batch.length;
     }
 
     private FetchResponseData.PartitionData remote(FetchRequestData request) {
@@ -218,7 +227,8 @@ final class ScriptedBroker implements AutoCloseable {
 
     private ApiMessage offsets(Belief now, ListOffsetsRequest request) {
         offsetRequests.incrementAndGet();
-        int epoch = request.topics().getFirst().partitions().getFirst().currentLeaderEpoch();
+        var asked = request.topics().getFirst().partitions().getFirst();
+        int epoch = asked.currentLeaderEpoch();
         boolean isConsumer = request.replicaId() == ListOffsetsRequest.CONSUMER_REPLICA_ID;
         var result = new ListOffsetsPartitionResponse();
         if (epoch != now.epoch()) {
@@ -226,6 +236,8 @@ final class ScriptedBroker implements AutoCloseable {
                     (epoch < now.epoch() ? Errors.FENCED_LEADER_EPOCH : Errors.UNKNOWN_LEADER_EPOCH).code());
         } else if (isConsumer && now.leader() != cluster.indexOf(this)) {
             result.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
+        } else if (!batches.isEmpty() && asked.timestamp() != ListOffsetsRequest.LATEST_TIMESTAMP) {
+            result.setOffset(0);
         } else {
             result.setOffset(isConsumer ? now.replicatedEnd() : now.end());
         }

@@ -37,6 +37,9 @@ class StandInTest {
     /// The lowest byte of a batch's offset.
     private static final int OFFSET = 7;
 
+    /// The lowest byte of its length.
+    private static final int LENGTH = 11;
+
     private static final int EPOCH = 15;
     private static final int TIME = 40;
 
@@ -85,6 +88,32 @@ class StandInTest {
 
         cluster.getFirst().batches = batches(6);
         assertThat(read(resumed, 6)).as("what only the leader serves yet").containsExactly("5 at 5");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, " + LENGTH, "7, " + LENGTH, "18, " + LENGTH, "7, " + (LENGTH - 2), "19, " + (LENGTH - 2)})
+    void aLandmarkThatABadLengthHidesIsNoLoss(int batch, int at) {
+        cluster.forEach(broker -> broker.batches = batches(20));
+        LogReader before = open();
+        read(before, 20);
+        before.close();
+        Landmark last = requireNonNull(before.landmark());
+        cluster.forEach(broker -> broker.batches = batches(21));
+        flip(0, batch, at, 1);
+
+        assertThat(isLost(last)).isFalse();
+        assertThat(read(log.read(PARTITION, 20, Isolation.COMMITTED, last), 21)).containsExactly("20 at 20");
+        assertThat(log.landmarks().losses()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1", "2", "3"})
+    void aHoleAtTheEndOfTheLeaderAloneIsALoss(int kept) {
+        Landmark last = lastLandmark();
+        cluster.getFirst().batches = batches(kept);
+        cluster.getFirst().missingBatches = 4 - kept;
+
+        assertThat(isLost(last)).isTrue();
     }
 
     @Test
