@@ -7,3 +7,4 @@
 - **Fix.** The try is repeated every 15 s, while the writer has no bins and no plan has meant to give it any.
 - **Cost.** A survey for each try.
 - **Test.** `StarvedWorkersTest.workersThatWereEvictedGetBinsAgainAlthoughTheOthersAreOftenLate`
+- **What has no test.** The pending steps have no known cause, and the simulator's starved workers do not show them, so no test is expected to fail.

@@ -7,7 +7,9 @@
 - **Fix.** Frontier reports rest for 1 ms for each 2,000 bins that they were noted in. Lack of room is looked for a few bins at a time.
 - **Cost.** With 100,000 bins on a thread and two later stages, those wait up to 0.2 s longer. A lack of room shows up to 4 s later.
 - **Still open.** Other walks remain, such as `Tenures.advanceChecks`. In the last light run, upkeep still took two thirds of a thread.
-- **Test.** `ManyBinsTest` counts both walks. None is expected to fail, since the simulator charges no time for the engine's own work.
+- **Test.** `ManyBinsTest` counts both walks. Its `aThreadTakesUpVeryManyBinsInSeveralCycles` is expected to fail: a thread takes up all 100,000 bins of a ledger record in one duty cycle, during which it answers no event.
+  That is one part of the bug, and the likely cause of [two evictions](../busy-bins.md#what-is-left), which were not traced. The rest has no test, since the simulator charges no time for the engine's own work.
+  A simulated drain does stall if the job's calls need more than the remaining thread has, but no program could keep up with those.
 
 These are single runs on 32 cores that others loaded unevenly, so they do not show what each fix is worth. *Light* is `--rate 5000 --vehicles 200000 --state 256m`. No heap filled.
 

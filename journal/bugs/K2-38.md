@@ -7,6 +7,8 @@
 - **Cause.** Probably that a quarter of all keys is handed to standbys at once, and each waits for two trips through the log. The other cases are not traced.
 - **What was tried.** Steps to a standby are cut to 1% of a stage's bins, and `HandoffPace` lets 3% go each second while events flow. A drain of one worker in four then takes about 8 s.
 - **Test.** `StandbysTest.aDrainToStandbysHandsOverAFewBinsEachSecondWhileEventsFlow` covers the pace. `LatencyInMovesTest` has the cases of [K2-39](K2-39.md), K1-33 and [K2-42](K2-42.md) in simulated time. No test of P1's own case is expected to fail, since it has held with the pace.
+  We looked for the other cases in the simulator, with drains of 1 to 256 bins to standbys, packets that take 1 or 5 ms, and workers that wait up to 100 ms for a processor. In 13 such runs, p99 in the move alone was at most 1.52 times the steady one.
+  So the trips through the log did not break the promise by themselves, and what does so on real machines is not known.
 
 ## P1 with the pace
 

@@ -12,7 +12,13 @@
 A second reading showed that the wait is not always needed. The argument of [K2-28](K2-28.md) needs the absent broker to form a quorum with one whose disk is old, which only a controller can.
 With all three controllers back, the in-sync replicas are known, and two of them that are present suffice. `Witnesses.demand` still asks for every replica, so partitions wait for `go-on-without` although nothing is lost.
 
-No fix has been tried. One has to give `CatchUp` each partition's in-sync replicas.
+We tried it. Each partition carried its in-sync replicas from the metadata log, and an absent replica was not waited for if all controllers and two sound in-sync replicas answered.
+In one run, four brokers were killed and the three controllers came back. Within 15 s all four partitions had a leader, with no command. The change was still undone, for these reasons, which come from reasoning and not from runs:
+
+- **It gives up records that the wait keeps.** If a topic is not synced and the controllers lose power together, both of their copies may lack the last records, which the absent broker still has. It would cut them off when it came back.
+- **It ends only some of the waits.** A broker that is no controller joins later, when Kafka may already have shrunk the in-sync replicas of a partition with no leader.
+- **It changes what brokers send each other,** which was not tried with 0.5.0.
+
 `CatchUpTest.twoReplicasGoOnWithoutABrokerThatIsNoController` is expected to fail. It shows the rule without Kafka running, and with a fix it has to name those replicas too.
 
 ## Records that a reader missed right after the command

@@ -9,3 +9,4 @@
 - **Cost.** The standbys are replaced later by the length of the drain, in a somewhat shorter burst. A takeover during the drain may give bins to the drained worker, which then hands them on.
 - **What remains.** The compiler's work in a worker's first move, for which two attempts failed or could not be timed. A rebalance still copies bins while it hands others over. No wait for the disk showed, so we cannot say why files in memory gave 1.25 times.
 - **Tests.** `StandbysTest.aDrainedWorkerStandsByUntilItsLastHandoffAndOnlyThenIsAnythingCopied` and `binsKeepTheirStandbysInADrainAndItEndsAlthoughTheDrainedWorkerTakesSomeOver` fail without the fix. None is expected to fail for what remains, since that is processor time, which the simulator does not charge.
+  A test could count the copies that overlap a rebalance's handoffs, but no run has shown that those raise p99, so it would not show this bug.

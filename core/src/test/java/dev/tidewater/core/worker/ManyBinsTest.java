@@ -15,6 +15,7 @@ import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
+import dev.tidewater.testing.KnownBug;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -73,6 +74,29 @@ class ManyBinsTest {
                 .hasSize(200)
                 .endsWith(200L);
         assertThat(large.worker.binVisits() - visits).isLessThan(bins);
+    }
+
+    /// A thread neither answers events nor sends a heartbeat within a cycle, so no cycle may grow with its bins.
+    @Test
+    @KnownBug(id = "K2-24", failsWith = "the most bins that one cycle takes up")
+    void aThreadTakesUpVeryManyBinsInSeveralCycles() {
+        int bins = 100_000;
+        WorkerRig large = new WorkerRig(new Echo(), SELF, new MemoryLog.Topics(), Formats.NEWEST, bins);
+        BinSet all = BinSet.range(0, bins);
+        large.record(new LedgerRecord.Assign(1, all, new Tenure(1, WorkerRig.OTHER, Tenure.AT_ONCE), null));
+        large.pass(100);
+        large.record(new LedgerRecord.Follow(1, all, SELF));
+
+        int most = 0;
+        for (int cycle = 0; cycle < 1_000 && large.state.opened < bins; cycle++) {
+            int before = large.state.opened;
+            large.time.nowMs += 20;
+            large.worker.doWork();
+            most = Math.max(most, large.state.opened - before);
+        }
+
+        assertThat(large.state.opened).as("bins taken up").isEqualTo(bins);
+        assertThat(most).as("the most bins that one cycle takes up").isLessThan(bins / 10);
     }
 
     @Test

@@ -235,6 +235,9 @@ public final class WorkerRig {
 
         public Runnable onCycle = () -> {};
         public int checkpoints;
+        /// How many empty bins it has handed out.
+        public int opened;
+
         public CheckpointId newest = CheckpointId.ORIGIN;
         public double stretch = 1;
         public long missingBytes;
@@ -248,6 +251,7 @@ public final class WorkerRig {
 
         @Override
         public BinState empty(LaneId lane, int bin) {
+            opened++;
             return new MapCells() {
                 @Override
                 public long missingBytes() {
