@@ -370,3 +370,52 @@ A model that had written none of these changes read every changed line of the ex
 
 We also let `WholeRun` draw the four events that it leaves out, and 10 of 40 seeds failed. In five, the scene waited in vain for something to lose.
 One had wrong output ([reading-2](bugs/reading-2.md)), and four were refused ([reading-3](bugs/reading-3.md)). Both are fixed, and seeds now draw losses that reach the job's start. The other three events stay out.
+
+## The last changes for 0.6.0, from 34e599a2 on
+
+A model that had written none of these changes read every changed line of the tests, the simulator and the experiments.
+
+| Change | Verdict |
+|---|---|
+| `CompactedHoleTest` went with the fix that was [undone](bugs/undo-1.md) | Sound. Its expected failure for J-2 moved to `InheritedSinksTest` with the same assertion, which any fix of the deleted case needs too. Its case against false alarms has no successor, and a new fix needs it back. |
+| `WholeRun` draws losses that reach the job's start | Stricter. No event left the draw, and two cases lost only their `@KnownBug`. |
+| `MixedPointsTest`'s set-up, and the helpers of `JobRestoreTest` and `OfflineTablesTest` | As strict. The steps, times and assertions are the same. |
+| The fix of [reading-1](bugs/reading-1.md) | Sound, with the cost that it names. No scene held a job at the fifth rules, and one does now. The cost is real, and has an expected failure. |
+| Three more conditions under promise 4 | **A weaker promise, and restored.** Windows, a bin beyond memory and a shared disk are the open bugs K2-39, K2-42 and move-1. The conditions are those of 0.5.0 again, with a link to the known issues. |
+| `SavepointsEqualReference`, for [seed 5001130](bugs/seed-5001130.md) | The check was wrong, and now expects what the manual says. The reader made this change itself. |
+| `DeposedLeaderTest`'s case of tally-1 | As strict. It has the same fault and demands the same end. Only the sign for which it waits is another. |
+| `StaleDecisionsTest.aDecisionFromBeforeTheLossStillHolds` | As strict. Only its name changed. |
+| `going-back/leaders-clock` replaces an outside script that waited for a former layout to be deleted | Stricter. It has the same fault, names each file, demands the topics too, and fails if `verify` does. We compared the texts, and did not run it. |
+
+### Tests that had not been seen to fail
+
+Each fix was taken out, and its tests were run.
+
+| Test | Without the fix |
+|---|---|
+| `OfflineTablesTest` | It fails without the later changes, without those read ahead, without the rule for leaps and without that for idle lanes. |
+| `JobRestoreTest`'s four newest cases | Each fails. |
+| `TableFeedTest`'s case of inflow-6, and `BinRunnerTest`'s case of many due timers | Each fails. |
+| `MomentTest`'s million timers | With a linear search it had not ended after a minute. So it hangs and does not fail, since no test times anything. |
+| `ChangeOrderTest` | It fails without either rule. **It missed a bridge that never tells its ferry of the new rules.** `KeyedTablesTest` has a case for that now. |
+| `CompactionHoldTest` | It fails without either rule. **It missed an undone restore that hands no hold over.** `JobRestoreTest` demands that now. |
+| `ClaimsUnderAclsTest` | It fails without the marker. **It missed a job's creation that leaves none,** and now creates a job. |
+
+One gap is left. `JobRestoreTest` passes if a restore leaves out the changes that were read ahead, since only `OfflineTablesTest` has any, and that asks for them itself.
+
+### The older checks that were still looser
+
+| Id | Check | What was done |
+|---|---|---|
+| J-44 | Sinks that were given up, in `ResizeLossScene` | **Tightened.** Input that was answered before the backup must count once too, and have one standing answer. That passes. Only input between the backup and the acceptance is not judged. |
+| J-44 | The spans in `going-back/resized` | **Still looser.** Nothing checks their width. |
+| J-45 | Kept state | **Tightened.** `KeptTimersTest` keeps timers and windows through a loss in the source or the exchange, with and without standbys, and passes. The real scenes still need `standbys=0`. |
+| J-46, J-47 | The outside checker's moves, and shared code | **Still so.** There is no stricter form to put back. |
+| J-48 | Seed 436113 | **It no longer reaches its fault,** since it passes without its fix. Seed 4000788 was not tried, since `RollbackTest` sets its loss up by hand. |
+| J-49 | A restored lane's waiting records | **Tested.** `RestoredAgendasTest` fails without that rule. |
+| J-49 | The spare ledger records, the proven end in `Histories`, the report of a trimmed seed, and torn blocks | **Still untested.** |
+| J-50 | Expected failures that were turned round | K1-37, K2-9 and migrate-1 (as B-12) have expected failures again. The others were **not put back.** They demand what [the fault model](fault-model.md) rules out or lift a stated limit, and K1-12's job breaks a rule of the manual. |
+| J-51 | `StandbysTest` | **Put back:** the drain ends in 12 s, and standbys follow in 10 s. Without standbys, 10 s still fails. That case now has 12 s where it had 20. |
+| J-51 | `StarvedWorkersTest` | **Tightened.** Its first form fails only because nobody is evicted. A second case cuts off three workers, and demands even shares after at least two evictions. |
+| J-51 | `PacerTest` | Its mechanism is gone. |
+| J-51 | `SecuredClusterTest`, `OwnJobTest`, `relay`, and the wipe in `all-faults.py` | **Still looser,** and not run. The first two would race with a real cluster, and fail now and then. |

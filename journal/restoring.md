@@ -25,7 +25,7 @@ and of bridges that count on arrival can differ. Its replay could not be matched
 ## What went wrong
 
 - A savepoint said that a bridged topic was covered up to the *furthest* ferry's offset. Every ferry reads all partitions for its own lanes, so it has to be the least. It takes over eight lanes, which no seed had. We found it by reading.
-- A restored lane had waiting records in its agendas while its order said that it had none. Its frontier could then pass them. The record now has the time of the last one. This too was found by reading, and has no test of its own.
+- A restored lane had waiting records in its agendas while its order said that it had none. Its frontier could then pass them. The record now has the time of the last one. This too was found by reading. `RestoredAgendasTest` shows it.
 - The stop of a final savepoint was only in Kafka, so going back undid it. It is now in the logbook before the manifest is written.
 - A stopped job's lanes that wait have checkpoints beyond the savepoint's offsets, and its leader could trim up to those. It now holds the input.
 

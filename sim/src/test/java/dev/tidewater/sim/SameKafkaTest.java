@@ -18,6 +18,7 @@ import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.world.Scheduler;
 import dev.tidewater.state.savepoint.Savepoint;
 import dev.tidewater.state.store.CheckpointStore;
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -164,21 +165,43 @@ class SameKafkaTest {
     void aMisplacedKeyThatCannotBeReadIsRejectedOnce(int format) throws IOException {
         try (Shop shop =
                 new Shop(2, Shop.graphOf(flow -> flow.source("in", TEXT, TEXT, Partitioning.ANY)), format, Map.of())) {
-            List<String> sent = new ArrayList<>();
-            shop.ask(true);
-            while (!shop.run().state().isOver()) {
-                for (var partition : shop.kafka().brokers().partitions("in")) {
-                    sent.add("unreadable" + sent.size());
-                    partition.produce(
-                            new Stored.Payload(new byte[] {-1}, sent.getLast().getBytes(UTF_8), Map.of()));
-                }
-                shop.scheduler.runFor(5 * Scheduler.MS);
-            }
-            shop.restore(shop.awaitSavepoint(), shop.kafka(), Allowances.NONE);
-
-            assertThat(Shop.read(shop.kafka(), "job.rejects"))
-                    .as("the rejects of both jobs")
-                    .containsExactlyInAnyOrderElementsOf(sent);
+            demandOneRejectOfEachUnreadableKey(shop);
         }
+    }
+
+    @Test
+    void soItIsIfTheJobStillHasTheFifthRules() throws IOException {
+        try (Shop shop = Shop.heldAt(Formats.FIFTH, 2, flow -> flow.source("in", TEXT, TEXT, Partitioning.ANY))) {
+            demandOneRejectOfEachUnreadableKey(shop);
+        }
+    }
+
+    /// The savepoint's time comes after those rules have been announced, and before they begin.
+    @Test
+    @KnownBug(id = "reading-1", failsWith = "but the following elements were unexpected")
+    void soItIsIfTheSixthAreAboutToBegin() throws IOException {
+        try (Shop shop = Shop.heldAt(Formats.FIFTH, 2, flow -> flow.source("in", TEXT, TEXT, Partitioning.ANY))) {
+            shop.cluster.releaseFormat();
+            shop.scheduler.runFor(600 * Scheduler.MS);
+            demandOneRejectOfEachUnreadableKey(shop);
+        }
+    }
+
+    private static void demandOneRejectOfEachUnreadableKey(Shop shop) throws IOException {
+        List<String> sent = new ArrayList<>();
+        shop.ask(true);
+        while (!shop.run().state().isOver()) {
+            for (var partition : shop.kafka().brokers().partitions("in")) {
+                sent.add("unreadable" + sent.size());
+                partition.produce(
+                        new Stored.Payload(new byte[] {-1}, sent.getLast().getBytes(UTF_8), Map.of()));
+            }
+            shop.scheduler.runFor(5 * Scheduler.MS);
+        }
+        shop.restore(shop.awaitSavepoint(), shop.kafka(), Allowances.NONE);
+
+        assertThat(Shop.read(shop.kafka(), "job.rejects"))
+                .as("the rejects of both jobs")
+                .containsExactlyInAnyOrderElementsOf(sent);
     }
 }

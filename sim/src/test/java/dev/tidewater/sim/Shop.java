@@ -107,7 +107,11 @@ final class Shop implements AutoCloseable {
 
     /// One lane, in a job that keeps an earlier format.
     static Shop heldAt(int format, Reading reading) {
-        return new Shop(1, graphOf(reading), format, Map.of(), Cluster::holdFormat);
+        return heldAt(format, 1, reading);
+    }
+
+    static Shop heldAt(int format, int lanes, Reading reading) {
+        return new Shop(lanes, graphOf(reading), format, Map.of(), Cluster::holdFormat);
     }
 
     private Shop(int lanes, Graph graph, int format, Map<String, Stored.Payload> found, Consumer<Cluster> prepare) {
