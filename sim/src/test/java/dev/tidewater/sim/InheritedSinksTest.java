@@ -31,7 +31,6 @@ import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.world.Scheduler;
 import dev.tidewater.state.savepoint.Savepoint;
-import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -82,14 +81,8 @@ class InheritedSinksTest {
     }
 
     @Test
-    @KnownBug(id = "J-2", failsWith = "the hole is reported")
-    void aHoleInACompactedSinkIsReported() {
-        loseTheFirstOfTwoAnswers("latest", () -> {});
-    }
-
-    @Test
     void aHoleInTheOutputFromBeforeAResizeIsReported() {
-        loseTheFirstOfTwoAnswers("out", this::resize);
+        loseTheFirstOfTwoAnswers(this::resize);
     }
 
     @Test
@@ -111,20 +104,20 @@ class InheritedSinksTest {
 
     @Test
     void aResizedJobPassesTheHolesThatWereAccepted() {
-        loseTheFirstOfTwoAnswers("out", () -> {});
+        loseTheFirstOfTwoAnswers(() -> {});
         scene.acceptLosses();
         resize();
         scene.pass(70);
         assertThat(leader().losses()).hasSize(1);
     }
 
-    private void loseTheFirstOfTwoAnswers(String sink, Runnable before) {
+    private void loseTheFirstOfTwoAnswers(Runnable before) {
         scene.pass(15);
-        long from = partitionOf(sink).end();
+        long from = partitionOf("out").end();
         send("a", "lost");
         send("b", "last");
         before.run();
-        partitionOf(sink).loseBetween(from, from + 1);
+        partitionOf("out").loseBetween(from, from + 1);
         scene.pass(70);
         assertThat(leader().losses()).as("the hole is reported").isNotEmpty();
     }

@@ -105,10 +105,13 @@ public record Rewinds(
 
     /// Whether a replay has to give a sink's record again, and the sink has had all of the bin's earlier ones.
     public boolean vouchesFor(int bin, OutputPosition sent, int sink, long offset) {
+        return !doubts(sink, offset) && !outdates(bin, sent) && !mayFollowGap(sink, offset, sent.generation());
+    }
+
+    /// Whether the last rollback has put a sink's offset in doubt, so that no scan counts its record.
+    public boolean doubts(int sink, long offset) {
         Rollback last = lastRollback();
-        return (last == null || !last.doubted().get(sink).contains(offset))
-                && !outdates(bin, sent)
-                && !mayFollowGap(sink, offset, sent.generation());
+        return last != null && last.doubted().get(sink).contains(offset);
     }
 
     /// Whether an output may come from input that is lost. No replay gives it again, and new output gets its ordinal.

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/// Offsets that no batch holds, in a topic that is never compacted. Their records have been lost.
+/// Offsets that no batch holds, where compaction has removed none. Their records have been lost.
 ///
 /// @param to where the next batch begins
 public record Hole(Partition partition, long from, long to) {

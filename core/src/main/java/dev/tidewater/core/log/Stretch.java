@@ -54,6 +54,11 @@ public final class Stretch implements AutoCloseable {
         return from;
     }
 
+    /// See [LogReader#compactedTo].
+    public long compactedTo() {
+        return reader.compactedTo();
+    }
+
     public boolean isDone() {
         return isDone;
     }

@@ -56,6 +56,7 @@ public final class SimPartition {
     /// What outside producers' clocks show, while the topic is set to keep their stamps.
     private @Nullable LongUnaryOperator producersClock;
 
+    private boolean isCompactable;
     private long start;
     private long end;
     private long readersOvertaken;
@@ -87,7 +88,18 @@ public final class SimPartition {
 
     /// The offset after the last hidden record before this one, or 0.
     long hiddenTo(long offset) {
-        return aborted.isEmpty() ? 0 : aborted.previousSetBit(Math.toIntExact(offset) - 1) + 1L;
+        long to = aborted.isEmpty() ? 0 : aborted.previousSetBit(Math.toIntExact(offset) - 1) + 1L;
+        return !isCompactable
+                ? to
+                : holes.stream()
+                        .filter(hole -> hole.from() < offset)
+                        .mapToLong(Hole::to)
+                        .reduce(to, Math::max);
+    }
+
+    /// Has readers take its holes for compaction.
+    public void setCompactable() {
+        isCompactable = true;
     }
 
     public long start() {
@@ -202,7 +214,7 @@ public final class SimPartition {
 
     /// The holes that begin between two offsets.
     List<Hole> holesBetween(long from, long to) {
-        return holes.isEmpty()
+        return holes.isEmpty() || isCompactable
                 ? List.of()
                 : holes.stream()
                         .filter(hole -> from <= hole.from() && hole.from() < to)

@@ -7,9 +7,11 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /// The holes that the leader's log has met. One that has been accepted is never judged again, since its partition
@@ -28,6 +30,7 @@ final class MetHoles {
     private final Logbook logbook;
     private final Consumer<Sighting> onLoss;
     private final Map<Partition, Tally> tallies = new LinkedHashMap<>();
+    private final Set<Hole> proven = new HashSet<>();
     private int judged;
 
     MetHoles(Log log, Logbook logbook, Consumer<Sighting> onLoss) {
@@ -43,6 +46,13 @@ final class MetHoles {
             List<Hole> fresh = List.copyOf(holes.subList(judged, holes.size()));
             judged = holes.size();
             judge(fresh);
+        }
+    }
+
+    /// Likewise for one that the log cannot tell from compaction.
+    void onProven(Hole hole) {
+        if (proven.add(hole)) {
+            judge(List.of(hole));
         }
     }
 

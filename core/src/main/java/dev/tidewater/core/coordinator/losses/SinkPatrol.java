@@ -6,6 +6,7 @@ import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
@@ -14,16 +15,18 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Reads the sinks over and over at a slow pace, so that the leader's log meets the holes in them. It leaves out
-/// the compacted ones, in which a hole proves nothing.
+/// Reads the sinks over and over at a slow pace, so that the leader's log meets the holes in them. Of a compacted
+/// one it reads only what follows the oldest restore point, since Kafka may have compacted the rest.
 ///
 /// A sink may have holes from before any patrol of this job. So all output of an earlier job or release counts as an
 /// accepted hole at first, and each whole pass narrows what is accepted to the holes that are there.
@@ -37,6 +40,7 @@ final class SinkPatrol {
     private final CoordinatorContext context;
     private final Logbook logbook;
     private final MetHoles met;
+    private final Supplier<Map<String, Long>> compactedToMs;
     private final Every turns = new Every(TURN_MS);
     private final Deque<SinkWalk> walks = new ArrayDeque<>();
     private final Deque<SinkWalk> searches = new ArrayDeque<>();
@@ -47,7 +51,9 @@ final class SinkPatrol {
     private Every passes = new Every(LEAST_PASS_MS);
     private @Nullable SinkWalk current;
 
-    SinkPatrol(CoordinatorContext context, Logbook logbook, MetHoles met) {
+    /// @param compactedToMs see [FormerValues#demand]
+    SinkPatrol(CoordinatorContext context, Logbook logbook, MetHoles met, Supplier<Map<String, Long>> compactedToMs) {
+        this.compactedToMs = compactedToMs;
         this.context = context;
         this.logbook = logbook;
         this.met = met;
@@ -61,8 +67,7 @@ final class SinkPatrol {
         if (turns.isDue(nowMs)) {
             if (passes.isDue(nowMs)) {
                 Set<Partition> busy = walks.stream().map(walk -> walk.sink).collect(Collectors.toSet());
-                sinks().filter(sink -> !busy.contains(sink))
-                        .forEach(sink -> walks.add(new SinkWalk(context.log(), sink)));
+                sinks().filter(sink -> !busy.contains(sink)).forEach(sink -> walks.add(walk(sink)));
             }
             walks.forEach(this::excuseInherited);
             walks.stream().filter(SinkWalk::isComplete).forEach(walk -> narrow(walk.sink));
@@ -82,8 +87,26 @@ final class SinkPatrol {
         Layout layout = context.layout();
         return layout.lanes().stream()
                 .flatMap(lane -> layout.stage(lane.stage()).sinks(lane.index()).stream())
-                .distinct()
-                .filter(sink -> !layout.graph().wiring().compacts(sink.topic()));
+                .distinct();
+    }
+
+    private boolean isCompacted(Partition sink) {
+        return context.layout().graph().wiring().compacts(sink.topic());
+    }
+
+    private SinkWalk walk(Partition sink) {
+        if (!isCompacted(sink)) {
+            return new SinkWalk(context.log(), sink, 0, null);
+        }
+        List<RestorePoint> points = context.points().newestFirst();
+        long from = points.isEmpty() ? 0 : points.getLast().keepOffsets().getOrDefault(sink, 0L);
+        return new SinkWalk(context.log(), sink, from, new CompactedHoles(context.log(), sink, () -> youngAfterMs(sink), met::onProven));
+    }
+
+    /// Half of the lag is left for brokers' clocks, and for the age of what is known.
+    private long youngAfterMs(Partition sink) {
+        Long toMs = compactedToMs.get().get(sink.topic());
+        return toMs == null ? Long.MAX_VALUE : Math.max(toMs, (toMs + context.clock().wallMs()) / 2);
     }
 
     private void open(SinkWalk walk) {
@@ -106,9 +129,10 @@ final class SinkPatrol {
         }
     }
 
+    /// A pass over a compacted sink does not meet every hole.
     private void narrow(Partition sink) {
         List<Offsets> recorded = logbook.holesIn(sink);
-        if (!recorded.isEmpty() && !met.isCrowded(sink)) {
+        if (!recorded.isEmpty() && !isCompacted(sink) && !met.isCrowded(sink)) {
             List<Offsets> holes = met.accepted(sink);
             if (!holes.equals(recorded)) {
                 holes.stream()
@@ -144,7 +168,7 @@ final class SinkPatrol {
         endSearch();
         searched.clear();
         if (sinks().flatMap(sink -> Stream.ofNullable(logbook.lossIn(sink))).anyMatch(Sighting::hasGoneBack)) {
-            sinks().filter(sink -> !isUncharted(sink)).forEach(sink -> searches.add(new SinkWalk(context.log(), sink)));
+            sinks().filter(sink -> !isUncharted(sink)).forEach(sink -> searches.add(walk(sink)));
         }
     }
 

@@ -18,12 +18,17 @@ final class SinkWalk {
     final Partition sink;
     private final Log log;
     private final CompletableFuture<Long> end;
+    private final @Nullable CompactedHoles compacted;
     private long from;
+    private long stretchTo;
     private long step;
     private boolean hasFailed;
     private @Nullable Stretch stretch;
 
-    SinkWalk(Log log, Partition sink) {
+    /// @param compacted null if the sink is never compacted, so that the log itself notes its holes
+    SinkWalk(Log log, Partition sink, long from, @Nullable CompactedHoles compacted) {
+        this.from = from;
+        this.compacted = compacted;
         this.log = log;
         this.sink = sink;
         this.end = log.endOffset(sink);
@@ -62,6 +67,10 @@ final class SinkWalk {
             Offsets next = new Offsets(first, Math.min(first + STRETCH_OFFSETS, end.resultNow()));
             if (next.count() > 0 && (step == 1 || !isSkipped.test(next))) {
                 stretch = new Stretch(log, sink, next, Log.Isolation.COMMITTED);
+                stretchTo = next.to();
+                if (compacted != null) {
+                    compacted.beginStretch(first);
+                }
             }
         }
     }
@@ -71,8 +80,9 @@ final class SinkWalk {
         if (stretch == null) {
             return;
         }
+        boolean isDone = false;
         try {
-            stretch.read(STRETCH_OFFSETS, _ -> {});
+            isDone = readOn(stretch);
         } catch (LogGapException _) {
             hasFailed = true; // The partition's watch reports that.
         }
@@ -80,12 +90,30 @@ final class SinkWalk {
             from = stretch.from();
             step = 0;
             close();
-        } else if (hasFailed || stretch.isDone()) {
+        } else if (hasFailed || isDone) {
             close();
         }
     }
 
+    /// Returns whether it is through with the stretch.
+    private boolean readOn(Stretch open) {
+        if (compacted == null) {
+            open.read(STRETCH_OFFSETS, _ -> {});
+            return open.isDone();
+        }
+        if (!open.isDone()) {
+            open.read(STRETCH_OFFSETS, compacted::note);
+            if (open.isDone()) {
+                compacted.endStretch(stretchTo, open.compactedTo());
+            }
+        }
+        return open.isDone() && compacted.judge();
+    }
+
     void close() {
+        if (compacted != null) {
+            compacted.close();
+        }
         if (stretch != null) {
             stretch.close();
             stretch = null;

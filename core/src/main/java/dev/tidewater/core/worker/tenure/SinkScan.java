@@ -331,7 +331,9 @@ final class SinkScan implements AutoCloseable {
     private boolean read(int sink, LogReader reader, int limit) {
         // A bin's last record may have been a tombstone, so what compaction has left cannot be counted.
         long compactedTo = Math.min(reader.compactedTo(), fences.get(sink));
-        if (compactedTo > reader.position() && !ledger.mayHaveExpired(sink, compactedTo - 1)) {
+        if (compactedTo > reader.position()
+                && !ledger.mayHaveExpired(sink, compactedTo - 1)
+                && !ledger.rewinds().doubts(sink, compactedTo - 1)) {
             expired.put(sinks.get(sink), Sighting.expiredBefore(sinks.get(sink), compactedTo));
             return false;
         }
