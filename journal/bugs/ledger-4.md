@@ -5,7 +5,7 @@
 - **Cause.** An acceptance ends all cuts and marks, no scan counts the doubted output, and the search of exchanges ignored what is passed over. That is right only where output is abandoned.
 - **Fix.** A rollback that abandons none of a lane's output says so (`StandingOutput`), and keeps the marks' counts for each sink that has gone back.
   Before an owner rejects an input, it counts the doubted records (`DoubtedCounts`), and heeds what exchanges pass over. Such an input then needs `retry` or `skip --force`, as in any replay.
-- **Not chosen.** One time for each lane, before which nothing is rejected, would need no reading. But it would also refuse a parked input, and one that came during the halt.
-- **Limits.** Output that was lost before any mark counted it has left no trace. If the lane's own ledger has gone back, it may have lost decisions, so the replay is free to make them.
-- **Cost.** One more field in a rollback from format 6 on. In the ten minutes after such an acceptance, a lane's first rejection waits until the doubted records have been read.
-- **Test.** `DoubtedOutputCountsTest`. Its case `norIsAnEventRejectedWhoseOutputNoMarkHadCounted` shows the first limit, and is expected to fail.
+- **Output that no mark had counted** leaves no trace when it is lost, and its input was still rejected. So if a lane's sink or exchange has gone back, no input from before that was found is rejected either, unless it was stuck then. The counts stay, since they need no clock.
+- **Limit.** If the lane's own ledger has gone back, it may have lost decisions, so the replay is free to make them.
+- **Cost.** One more field in a rollback from format 6 on. In the ten minutes after such an acceptance, a lane's first rejection waits until the doubted records have been read. A bad input that the job had not reached when the loss was found also needs `skip --force`.
+- **Test.** `DoubtedOutputCountsTest`, and `StaleDecisionsTest.anInputThatWasParkedBeforeALossOfOutputIsSkippedWithoutForce`.

@@ -8,7 +8,6 @@ import dev.tidewater.core.coordinator.view.StuckView;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.log.SimPartition;
-import dev.tidewater.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -72,7 +71,6 @@ class DoubtedOutputCountsTest {
 
     /// The sink loses all four answers at once, before a mark has counted them.
     @Test
-    @KnownBug(id = "ledger-4", failsWith = "the rejects of events that had been answered")
     void norIsAnEventRejectedWhoseOutputNoMarkHadCounted() {
         try (Scene scene = halted(Loss.WHOLE_SINK, 0)) {
             failsAfter = "1";
@@ -82,6 +80,9 @@ class DoubtedOutputCountsTest {
             assertThat(scene.leader().status().rejected().total())
                     .as("the rejects of events that had been answered")
                     .isZero();
+            assertThat(scene.leader().parkedBins().views())
+                    .extracting(StuckView::state)
+                    .containsExactly(StuckView.State.COUNTED_ON);
         }
     }
 

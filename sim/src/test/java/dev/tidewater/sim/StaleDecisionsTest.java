@@ -215,6 +215,29 @@ class StaleDecisionsTest {
         }
     }
 
+    @Test
+    void anInputThatWasParkedBeforeALossOfOutputIsSkippedWithoutForce() {
+        hangs = true;
+        try (Scene scene = scene(false)) {
+            scene.pass(70);
+            spoilTimer(scene, 3);
+            scene.await(() -> scene.leader().parkedBins().views().stream()
+                    .anyMatch(input -> input.state() == StuckView.State.PARKED));
+            scene.world.brokers().goBack(scene.sink, 0);
+            scene.pass(20);
+            scene.acceptLosses();
+            scene.pass(30);
+
+            var _ = scene.leader()
+                    .parkedBins()
+                    .skip(List.of(scene.leader().status().stuck().getFirst().id()));
+            scene.pass(20);
+
+            assertThat(rejected(scene)).isOne();
+            assertThat(scene.standing()).containsExactly("timer in 3", "bad");
+        }
+    }
+
     /// The logbook tells of a loss, but the log has every record.
     @Test
     void soItDoesOnceTheRightDiskIsBack() {

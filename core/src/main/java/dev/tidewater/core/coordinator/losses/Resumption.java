@@ -29,8 +29,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -200,7 +202,21 @@ final class Resumption {
                         lane.ledger(),
                         present.rewinds().lastRollback(),
                         sinks.size(),
-                        sink -> damage.hasGoneBack(sinks.get(sink)));
+                        sink -> damage.hasGoneBack(sinks.get(sink)),
+                        lostThroughMs(lane.id(), sinks));
+    }
+
+    /// What a lane's sinks and exchanges have lost had been sent before that was found.
+    private OptionalLong lostThroughMs(LaneId lane, List<Partition> sinks) {
+        Set<Partition> written = Stream.concat(
+                        sinks.stream(),
+                        unsent(damage.layout().stage(lane.stage())).stream().map(Rollback.Unsent::exchange))
+                .collect(Collectors.toSet());
+        return logbook.open().stream()
+                .filter(found -> written.contains(found.lost().partition())
+                        && stale.damage().hasGoneBack(found.lost().partition()))
+                .mapToLong(found -> found.wallMs() + Log.SKEW_MS)
+                .max();
     }
 
     private Rollback.@Nullable Announcement announcement(LaneId lane, Footing start, Footing present) {

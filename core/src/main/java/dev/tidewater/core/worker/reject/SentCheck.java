@@ -88,6 +88,10 @@ final class SentCheck implements AutoCloseable {
             copy.cursor.letEventsPass();
             return Answer.SENT;
         }
+        Rollback last = ledger.rewinds().lastRollback();
+        if (last != null && last.standing() != null && last.standing().mayHaveAnswered(suspect.id)) {
+            return Answer.SENT;
+        }
         if (doubted != null && !doubted.isOver()) {
             return Answer.NOT_KNOWN_YET;
         }
