@@ -5,6 +5,8 @@
 - **Cause.** An acceptance recorded one offset, and any hole that contained that offset passed. The same held for input, for ledgers, and for an accepted hole that grew.
 - **Fix.** An acceptance [records the ranges of the holes](../accepted-holes.md) that it covers, and a hole passes only if it lies within one. A lost tail leaves no range.
 - **Cost.** An acceptance makes up to forty more small fetches for each hole, to find where it begins.
-- **Limit.** An acceptance by release 0.5.0 has only its offset, and the old rule still holds for it until retention has removed that offset. In a sink, the patrol's first pass replaces it.
-- **Tests.** `SinkLossTest.aHoleOverTheOffsetOfAnAcceptedLossIsReported` and `HoleTest.aHoleInTheInputOverTheOffsetOfAnAcceptedLossIsReported`.
-  Two are expected to fail. `HoleTest.soItIsIfAnEarlierReleaseAcceptedThatLoss` shows the limit in an input, and `SinkLossTest.soIsOneAmongMany` a new hole among over 32 accepted ones.
+- **An acceptance by release 0.5.0** has only its offset. In a sink, the patrol's first pass replaces that with ranges. In any other partition, `BareOffsets` reads the offset once all nodes are upgraded, and it excuses nothing more if it has a record or lies beyond the end.
+- **Still open.** If such an offset of an input has no record then, the old rule holds until retention has removed it, so that hole can grow unnoticed. The leader could find its ends as an acceptance does, and that was not built.
+  A new hole among over 32 accepted ones passes too. Telling every new hole from n old ones takes all n ranges, and every worker is sent those. A sink that was compacted by mistake has millions, so a higher cap would only move the limit. A count of the missing offsets would show that there is a new hole, but not where. It was not built, since trimming changes the count too.
+- **Tests.** `SinkLossTest.aHoleOverTheOffsetOfAnAcceptedLossIsReported`, `HoleTest.aHoleInTheInputOverTheOffsetOfAnAcceptedLossIsReported` and the two cases after it.
+  `HoleTest.unlessItGrows` and `SinkLossTest.soIsOneAmongMany` are expected to fail.

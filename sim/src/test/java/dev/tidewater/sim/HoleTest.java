@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.log.Hole;
+import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.testing.KnownBug;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.log.SimPartition;
-import dev.tidewater.testing.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -74,7 +76,6 @@ class HoleTest {
     }
 
     @Test
-    @KnownBug(id = "salvage-1", failsWith = "the hole over an old acceptance")
     void soItIsIfAnEarlierReleaseAcceptedThatLoss() {
         long accepted = acceptLostTail();
         scene.cluster.nodes().forEach(Node::kill);
@@ -84,6 +85,44 @@ class HoleTest {
         assertThat(problemsAfterAHoleAt(accepted))
                 .as("the hole over an old acceptance")
                 .anyMatch(problem -> problem.startsWith("in-0 has lost records"));
+    }
+
+    @Test
+    void aHoleThatAnEarlierReleaseAcceptedIsNoNews() {
+        acceptHoleAsAnEarlierRelease();
+        restartAndSend();
+        assertThat(scene.output()).containsExactly("first 1", "last 2", "new 3");
+    }
+
+    /// Its ends were never recorded.
+    @Test
+    @KnownBug(id = "salvage-1", failsWith = "the hole that has grown")
+    void unlessItGrows() {
+        long from = acceptHoleAsAnEarlierRelease();
+        scene.cluster.nodes().forEach(Node::kill);
+        Hole grown = new Hole(scene.source.name(), from, from + 2);
+
+        assertThat(grown.isAmong(new Logbook(scene.world.logbook().entries()).givenUp()))
+                .as("the hole that has grown counts as accepted")
+                .isFalse();
+    }
+
+    /// Returns its one offset.
+    private long acceptHoleAsAnEarlierRelease() {
+        scene.cluster.nodes().forEach(Node::kill);
+        long from = scene.source.end();
+        send("lost");
+        send("last");
+        scene.source.loseBetween(from, from + 1);
+        start();
+        scene.acceptLosses();
+        scene.cluster.nodes().forEach(Node::kill);
+        scene.forgetAcceptedRanges();
+        start();
+        assertThat(new Hole(scene.source.name(), from, from + 1)
+                        .isAmong(new Logbook(scene.world.logbook().entries()).givenUp()))
+                .isTrue();
+        return from;
     }
 
     /// Returns the offset that the acceptance names.

@@ -229,8 +229,8 @@ public final class Logbook {
         }
     }
 
-    /// The ranges of a sink's partition in which a hole is no news. It outdates what so many acceptances have said of
-    /// them, and needs format 6.
+    /// The ranges of a partition, mostly a sink's, in which a hole is no news. It outdates what so many acceptances
+    /// have said of them, and needs format 6.
     public record Gaps(int acceptances, Partition sink, List<Offsets> holes) implements Entry {
         @Override
         public String name() {

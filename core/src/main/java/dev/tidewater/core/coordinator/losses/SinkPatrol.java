@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -50,6 +51,8 @@ final class SinkPatrol {
     private final List<CompletableFuture<?>> writing = new ArrayList<>();
     private Every passes = new Every(LEAST_PASS_MS);
     private @Nullable SinkWalk current;
+    /// Null until the patrol has begun.
+    private @Nullable List<BareOffsets> bare;
 
     /// @param compactedToMs see [FormerValues#demand]
     SinkPatrol(CoordinatorContext context, Logbook logbook, MetHoles met, Supplier<Map<String, Long>> compactedToMs) {
@@ -65,6 +68,7 @@ final class SinkPatrol {
             return;
         }
         if (turns.isDue(nowMs)) {
+            uncoverBareOffsets();
             if (passes.isDue(nowMs)) {
                 Set<Partition> busy = walks.stream().map(walk -> walk.sink).collect(Collectors.toSet());
                 sinks().filter(sink -> !busy.contains(sink)).forEach(sink -> walks.add(walk(sink)));
@@ -81,6 +85,25 @@ final class SinkPatrol {
         if (current != null) {
             current.read();
         }
+    }
+
+    /// In a sink, the first pass does that.
+    private void uncoverBareOffsets() {
+        if (bare == null) {
+            bare = new ArrayList<>(logbook.givenUp().stream()
+                    .filter(lost -> lost.holes() == null && sinks().noneMatch(lost.partition()::equals))
+                    .collect(Collectors.groupingBy(
+                            Sighting::partition,
+                            LinkedHashMap::new,
+                            Collectors.mapping(lost -> lost.landmark().offset(), Collectors.toList())))
+                    .entrySet()
+                    .stream()
+                    .map(each -> new BareOffsets(context.log(), each.getKey(), each.getValue()))
+                    .toList());
+        }
+        bare.forEach(BareOffsets::advance);
+        bare.stream().filter(BareOffsets::haveNoHole).forEach(each -> record(each.partition, logbook.holesIn(each.partition)));
+        bare.removeIf(BareOffsets::isOver);
     }
 
     private Stream<Partition> sinks() {
@@ -156,6 +179,10 @@ final class SinkPatrol {
 
     /// Ends the passes under way, whose offsets a loss may have outdated. The next ones begin as soon as they can.
     void abandon() {
+        if (bare != null) {
+            bare.forEach(BareOffsets::close);
+            bare = null;
+        }
         if (!walks.isEmpty()) {
             walks.forEach(SinkWalk::close);
             walks.clear();
