@@ -8,5 +8,6 @@
 - **Option not built.** A ferry could record its readers' landmarks with its progress. But it may end between a copy and that record, and an offline savepoint has no ferry to wait for.
 - **Cost.** The survey reads up to 65,536 offsets at the end of each bridged lane. In a final savepoint, each `Saved` waits for two questions to each sink.
 - **Still open.** A sink loses a record within the seconds before the leader has stored a landmark behind it, its owner has ended, and so has the leader before the bin is saved. The same holds for the original of a copy from further back than the survey reads.
-  No savepoint can notice that, because the running job cannot either: all that is left equals a run in which the sink lost nothing and holds other records at those offsets. Only storing a landmark before any count may rest on a record would close it. Every handoff and mark would then wait for a landmark, and that was not built.
+  This was first called a limit, and it is none. The successor's cut in the ledger counts the record, so what is left differs from every run without a loss. No fix has been tried, and two are left:
+  a cut or a mark could carry the landmark of the last batch that it counts, or a savepoint could read each sink from the checkpoints on and compare the ordinals with the counts. The first changes the ledger's records and every handoff, and the second reads minutes of output.
 - **Tests.** `SavepointsTest.aSavepointFailsIfABridgedTopicOrASinkHasLostItsLastRecord` and `aSavepointFailsIfASinkHasLostTheLastRecordOfAnEarlierOwner`. `soDoesItIfTheRecordIsLostBeforeItsBinIsSaved` is expected to fail.

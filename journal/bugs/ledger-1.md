@@ -11,5 +11,7 @@
 - **Cost.** Such an acceptance goes back up to one interval between points further. An input that an operator has skipped since the point hangs again if its cause has survived, and needs another `skip`.
 - **Where decisions still stay.** Before format 6, a worker of 0.5.0 would go by those that it had read. With `--keep-state`, a kept checkpoint holds the decisions before it, as it holds the lost input.
   If no restore point serves at all, later stages keep what they were sent, and so the decisions of the stages that send to them stay. `--give-up` has to name those exchanges.
+- **A failed attempt.** Taking the senders' decisions back too, with no restore point, did not bring the timer's answer through the later stage. That stage has no earlier state to go back to, and drops any record whose ordinal it has had.
+  Giving the replay new ordinals would have it count every surviving input twice. So the attempt was dropped, and the reject stays where an operator can see it.
 - **Tests.** `StaleDecisionsTest`, and `RejectionsTest.aHistoryForgetsTheDecisionsThatAnAcceptanceTakesBack`.
   `StaleDecisionsTest.alsoInAStageThatFeedsAnother` has no restore point, and is expected to fail.

@@ -3,13 +3,13 @@ package dev.tidewater.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.ledger.LaneLedger;
-import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.log.Hole;
 import dev.tidewater.core.logbook.Logbook;
-import dev.tidewater.testing.KnownBug;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.log.SimPartition;
+import dev.tidewater.testing.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;

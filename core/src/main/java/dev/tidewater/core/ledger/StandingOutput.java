@@ -27,7 +27,11 @@ public record StandingOutput(
     ///
     /// @param lostThroughMs the latest time that any of the lane's lost output can have, if there is some
     public static StandingOutput of(
-            LaneLedger ledger, @Nullable Rollback last, int sinks, IntPredicate hasGoneBack, OptionalLong lostThroughMs) {
+            LaneLedger ledger,
+            @Nullable Rollback last,
+            int sinks,
+            IntPredicate hasGoneBack,
+            OptionalLong lostThroughMs) {
         StandingOutput earlier = last == null ? null : last.standing();
         StandingOutput known =
                 earlier != null ? earlier : new StandingOutput(last == null ? 0 : last.generation(), List.of(), null);

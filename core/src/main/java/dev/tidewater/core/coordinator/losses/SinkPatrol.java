@@ -102,7 +102,9 @@ final class SinkPatrol {
                     .toList());
         }
         bare.forEach(BareOffsets::advance);
-        bare.stream().filter(BareOffsets::haveNoHole).forEach(each -> record(each.partition, logbook.holesIn(each.partition)));
+        bare.stream()
+                .filter(BareOffsets::haveNoHole)
+                .forEach(each -> record(each.partition, logbook.holesIn(each.partition)));
         bare.removeIf(BareOffsets::isOver);
     }
 
@@ -123,13 +125,19 @@ final class SinkPatrol {
         }
         List<RestorePoint> points = context.points().newestFirst();
         long from = points.isEmpty() ? 0 : points.getLast().keepOffsets().getOrDefault(sink, 0L);
-        return new SinkWalk(context.log(), sink, from, new CompactedHoles(context.log(), sink, () -> youngAfterMs(sink), met::onProven));
+        return new SinkWalk(
+                context.log(),
+                sink,
+                from,
+                new CompactedHoles(context.log(), sink, () -> youngAfterMs(sink), met::onProven));
     }
 
     /// Half of the lag is left for brokers' clocks, and for the age of what is known.
     private long youngAfterMs(Partition sink) {
         Long toMs = compactedToMs.get().get(sink.topic());
-        return toMs == null ? Long.MAX_VALUE : Math.max(toMs, (toMs + context.clock().wallMs()) / 2);
+        return toMs == null
+                ? Long.MAX_VALUE
+                : Math.max(toMs, (toMs + context.clock().wallMs()) / 2);
     }
 
     private void open(SinkWalk walk) {
