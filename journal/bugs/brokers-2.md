@@ -75,3 +75,8 @@ Two disks that both go back unseen remain, as [an assumption](../fault-model.md)
 The argument about two snapshots was checked again, and it holds only if no other disk is later. Let C stop at T, let A and B acknowledge a record, and give both their disks of T.
 Every disk is then as after a power cut at T, so a program does the same in both histories. It either loses that record or never starts unattended after a power cut.
 If C ran on for over five seconds, the brokers wait. Likewise a copy from just before a broker's end passes as current, which loses a record only if the other disk that acknowledged it also goes back unseen.
+
+## A full restart with old disks on brokers that are no controllers
+
+A reader of the code suspected that these pass for current, since a start without a quorum judges only the controllers' disks. They do not: such a broker waits for a quorum, and is judged when it joins.
+In one run, five brokers were killed, and the only two that had a record came back on older disks. Both disks were named as old, and the brokers waited.
