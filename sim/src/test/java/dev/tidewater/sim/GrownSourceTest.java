@@ -19,7 +19,6 @@ import dev.tidewater.sim.cluster.World;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.world.Actor;
 import dev.tidewater.sim.world.Scheduler;
-import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +76,6 @@ class GrownSourceTest {
 
     /// An upgrade has reached only the first lane when the coordinators die. The others hear of it after the stop.
     @Test
-    @KnownBug(id = "lanes-2", failsWith = "an upgrade had not begun in all lanes")
     void aLaneThatBeginsAnUpgradeAfterTheStopDoesNotFailTheSavepoint() {
         try (ResizeLossScene scene = new ResizeLossScene(1, 1_000)) {
             World world = scene.job().world();

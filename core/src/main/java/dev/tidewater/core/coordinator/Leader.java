@@ -169,7 +169,7 @@ public final class Leader {
                 context,
                 List.copyOf(lanes.values()),
                 this::onHoldChanged,
-                () -> upgrader().announceAgain());
+                this::upgrader);
         recaller = new Recaller(context);
         fencer = new Fencer(layout, context.log(), clock, this::clear);
         repeater = new FenceRepeater(fencer, context.log(), clock, context.fences());

@@ -90,6 +90,14 @@ final class LaneVersions {
         return fromMs == null ? null : version.notBefore(fromMs);
     }
 
+    /// Whether a lane begins a version only at a time or later, or is not known to have it.
+    boolean mayLackAt(JobVersion version, long timeMs) {
+        return lanes.stream()
+                .anyMatch(lane -> newestIn(lane).number() < version.number()
+                        || in(lane).stream()
+                                .anyMatch(own -> own.number() == version.number() && own.fromMs() >= timeMs));
+    }
+
     /// For each version, times at which it is known to be in force in all lanes of all exchanges.
     List<VersionSpan> spansInExchanges(List<JobVersion> upgrades) {
         List<VersionSpan> spans = new ArrayList<>();

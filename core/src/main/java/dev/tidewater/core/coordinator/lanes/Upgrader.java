@@ -145,6 +145,11 @@ public final class Upgrader {
         return lane.ledger().format() >= Rules.NEWEST && versions.newestIn(lane).number() <= newest.number();
     }
 
+    /// Whether some lane may not have begun a version before a time.
+    public boolean mayLackAt(JobVersion version, long timeMs) {
+        return versions.mayLackAt(version, timeMs);
+    }
+
     /// For when lanes may have lost what was announced.
     public void announceAgain() {
         relist();

@@ -4,6 +4,8 @@ import dev.tidewater.core.coordinator.cluster.ClusterRecord;
 import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.coordinator.lanes.Fencer;
 import dev.tidewater.core.coordinator.lanes.Lane;
+import dev.tidewater.core.coordinator.lanes.Upgrader;
+import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
@@ -78,14 +80,16 @@ final class Acceptance {
     private final Lookout lookout;
     private final Logbook logbook;
     private final AcceptanceCopies copies;
+    private final Upgrader upgrader;
     private final Recovery recovery;
     private Phase phase;
 
-    Acceptance(CoordinatorContext context, Lookout lookout, AcceptanceCopies copies, Recovery recovery) {
+    Acceptance(CoordinatorContext context, Lookout lookout, AcceptanceCopies copies, Upgrader upgrader, Recovery recovery) {
         this.context = context;
         this.lookout = lookout;
         this.logbook = lookout.logbook();
         this.copies = copies;
+        this.upgrader = upgrader;
         this.recovery = recovery;
         lookout.points().forgetReadings();
         context.log().recountPartitions();
@@ -250,7 +254,16 @@ final class Acceptance {
                                 losses,
                                 logbook.stopMs(),
                                 context.ledger().state().upgrades(),
+                                this::mustPrecede,
                                 remains)));
+    }
+
+    /// Whether a stop has to move to before an upgrade that some lane may begin only after it. Without a point from
+    /// before that upgrade it stays, since the lane may merely have failed to say that it has begun.
+    private boolean mustPrecede(JobVersion version, long stopMs) {
+        return upgrader.mayLackAt(version, stopMs)
+                && lookout.points().newestFirst().stream()
+                        .anyMatch(point -> point.takenMs() < version.fromMs() - Log.SKEW_MS);
     }
 
     private Stream<Sighting> leaps() {

@@ -8,6 +8,7 @@ import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Layout;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -30,15 +31,18 @@ final class Growth {
     /// earlier.
     ///
     /// @param earlierMs where an earlier acceptance has had it stop, likewise
-    static long stopMs(List<Logbook.Found> losses, long earlierMs, List<JobVersion> upgrades, Remains remains) {
+    /// @param isTooLate whether a stop at some time could find only some lanes in a version
+    static long stopMs(List<Logbook.Found> losses, long earlierMs, List<JobVersion> upgrades, BiPredicate<JobVersion, Long> isTooLate, Remains remains) {
         long stopMs = losses.stream()
                 .filter(found -> found.lost().added())
                 .mapToLong(found -> Math.min(
                         found.wallMs() - AgreedClock.TOLERANCE_MS,
                         firstStampMs(found.lost().partition(), remains)))
                 .reduce(earlierMs, Math::min);
+        // After an acceptance the lanes have gone back, and no longer tell when they began a version.
+        boolean isNew = stopMs < earlierMs;
         for (JobVersion version : upgrades.reversed()) {
-            if (version.fromMs() < stopMs && stopMs - version.fromMs() < UPGRADE_MS) {
+            if (version.fromMs() < stopMs && (stopMs - version.fromMs() < UPGRADE_MS || (isNew && isTooLate.test(version, stopMs)))) {
                 stopMs = version.fromMs();
             }
         }

@@ -6,6 +6,7 @@ import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.lanes.ParkedBins;
+import dev.tidewater.core.coordinator.lanes.Upgrader;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.runtime.Every;
 import dev.tidewater.core.log.Partition;
@@ -35,6 +36,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -60,7 +62,7 @@ public final class Losses {
     private final CoordinatorContext context;
     private final List<Lane> lanes;
     private final Consumer<Lane> onHoldChanged;
-    private final Runnable onAccepted;
+    private final Supplier<Upgrader> upgrader;
     private final CompletableFuture<List<Logbook.Entry>> entries;
     private final FirstLoadKeeper keeper;
     private final long startMs;
@@ -75,11 +77,11 @@ public final class Losses {
     private boolean isUndone;
 
     /// @param onHoldChanged told of each lane that is halted, or in which decisions may be made from now on
-    public Losses(CoordinatorContext context, List<Lane> lanes, Consumer<Lane> onHoldChanged, Runnable onAccepted) {
+    public Losses(CoordinatorContext context, List<Lane> lanes, Consumer<Lane> onHoldChanged, Supplier<Upgrader> upgrader) {
         this.context = context;
         this.lanes = lanes;
         this.onHoldChanged = onHoldChanged;
-        this.onAccepted = onAccepted;
+        this.upgrader = upgrader;
         this.entries = context.logbook().read();
         this.keeper = new FirstLoadKeeper(context);
         this.startMs = context.clock().nowMs();
@@ -130,7 +132,7 @@ public final class Losses {
             if (!running.acceptance().advance()) {
                 return false;
             }
-            onAccepted.run();
+            upgrader.get().announceAgain();
             running.answer().complete(ready().logbook().losses());
         } catch (CompletionException e) {
             running.acceptance().close();
@@ -365,7 +367,7 @@ public final class Losses {
         }
         if (command == null) {
             command = new Command(
-                    new Acceptance(context, ready(), requireNonNull(copies), recovery), new CompletableFuture<>());
+                    new Acceptance(context, ready(), requireNonNull(copies), upgrader.get(), recovery), new CompletableFuture<>());
         }
         return command.answer();
     }
