@@ -49,12 +49,7 @@ class MixedPointsTest {
             scene.acceptLosses();
             sendToBothLanes(scene);
             scene.pass(20);
-            assertThat(scene.world.brokers().partitions("out"))
-                    .map(sink -> new String(
-                                    requireNonNull(
-                                            sink.records().getLast().payload().value()),
-                                    UTF_8)
-                            .replaceAll(".* ", ""))
+            assertThat(lastCounts(scene))
                     .as("the counts in the lane that has lost a round, and in the other")
                     .containsExactly("6", "7");
         }
@@ -62,7 +57,6 @@ class MixedPointsTest {
 
     /// Two workers share the only lane, and each point lacks the checkpoint of one of them, in turn.
     @Test
-    @KnownBug(id = "J-15", failsWith = "need files that are corrupt or gone in the store")
     void eachBinGoesBackToAPointThatIsWholeForIt() throws IOException {
         try (Scene scene =
                 new Scene(DamagedStoreTest.realState(Setup.standard(2, 1).withStandbys(0)), 1)) {
@@ -87,13 +81,64 @@ class MixedPointsTest {
 
             scene.acceptLosses();
             assertThat(scene.leader().losses()).isNotEmpty().allMatch(loss -> loss.acceptedMs() != null);
+            sendToBothLanes(scene);
+            scene.pass(20);
+            List<Stored> output = scene.world.brokers().partitions("out").getFirst().records();
+            assertThat(output.subList(output.size() - 16, output.size()))
+                    .map(MixedPointsTest::countIn)
+                    .as("each key has had seven inputs, of which one is lost")
+                    .containsOnly("6");
         }
     }
 
-    /// Returns where the source's first partition ended before the last round.
+    /// The first lane is whole only in the points from before an accepted loss, and the second only in the later ones.
+    @Test
+    @KnownBug(id = "J-15", failsWith = "need files that are corrupt or gone in the store")
+    void aLaneGoesBackToBeforeAnEarlierAcceptance() throws IOException {
+        try (Scene scene =
+                new Scene(DamagedStoreTest.realState(Setup.standard(2, 1).withStandbys(0)), 2)) {
+            scene.world.brokers().goBack(scene.source, runAndTrim(scene));
+            scene.pass(10);
+            scene.acceptLosses();
+            scene.world.brokers().goBack(scene.source, runRounds(scene));
+            scene.pass(10);
+            List<RestorePoint> points = pointsOf(scene);
+            assertThat(points).map(point -> point.id().acceptances()).contains(0, 1);
+            RealStore store = (RealStore) scene.world.store();
+            for (RestorePoint point : points) {
+                int lane = 1 - point.id().acceptances();
+                for (String manifest : manifestsOf(point, lane)) {
+                    store.client().delete("lane-0-" + lane, manifest);
+                }
+            }
+            assertThat(points).anyMatch(point -> store.hasFiles(new LaneId(0, 0), point.footing(new LaneId(0, 0)).stored())
+                    && point.footing(new LaneId(0, 0)).firstRead() >= scene.source.start());
+
+            scene.acceptLosses();
+            sendToBothLanes(scene);
+            scene.pass(20);
+            assertThat(lastCounts(scene)).containsExactly("11", "13");
+        }
+    }
+
+    private static List<String> lastCounts(Scene scene) {
+        return scene.world.brokers().partitions("out").stream()
+                .map(sink -> countIn(sink.records().getLast()))
+                .toList();
+    }
+
+    private static String countIn(Stored output) {
+        return new String(requireNonNull(output.payload().value()), UTF_8).replaceAll(".* ", "");
+    }
+
     private static long runAndTrim(Scene scene) {
         Janitor.employ(scene.cluster, _ -> {}, 1);
         scene.pass(5);
+        return runRounds(scene);
+    }
+
+    /// Returns where the source's first partition ended before the last round.
+    private static long runRounds(Scene scene) {
         for (int round = 0; round < 4; round++) {
             sendToBothLanes(scene);
             scene.pass(330);

@@ -50,6 +50,33 @@ public record Footing(
         return bins;
     }
 
+    /// The bins whose current checkpoints fail a test of their files. It halves each group that fails.
+    public BinSet damagedBins(Predicate<Map<CheckpointId, BinSet>> hasFiles) {
+        return stored().entrySet().stream()
+                .map(each -> failing(each.getValue(), bins -> hasFiles.test(Map.of(each.getKey(), bins))))
+                .reduce(BinSet.EMPTY, BinSet::union);
+    }
+
+    private static BinSet failing(BinSet bins, Predicate<BinSet> passes) {
+        if (passes.test(bins)) {
+            return BinSet.EMPTY;
+        }
+        BinSet half = BinSet.of(bins.stream().limit(bins.size() / 2));
+        return half.isEmpty() ? bins : failing(half, passes).union(failing(bins.minus(half), passes));
+    }
+
+    public BinSet bins() {
+        return starts.stream().map(Start::bins).reduce(BinSet.EMPTY, BinSet::union);
+    }
+
+    /// The starts of all bins but these.
+    public List<Start> startsWithout(BinSet bins) {
+        return starts.stream()
+                .map(old -> new Start(old.bins().minus(bins), old.current(), old.previous()))
+                .filter(left -> !left.bins().isEmpty())
+                .toList();
+    }
+
     /// The same, with each bin's current checkpoint in the place of its previous one too.
     public Footing withoutPrevious() {
         Map<Checkpoint, BinSet> bins = new LinkedHashMap<>();
@@ -100,11 +127,8 @@ public record Footing(
     /// The same with other checkpoints for some bins.
     public Footing with(List<Start> some) {
         BinSet replaced = some.stream().map(Start::bins).reduce(BinSet.EMPTY, BinSet::union);
-        Stream<Start> others = starts.stream()
-                .map(old -> new Start(old.bins().minus(replaced), old.current(), old.previous()))
-                .filter(left -> !left.bins().isEmpty());
-        return new Footing(
-                generation, Stream.concat(some.stream(), others).toList(), writers, rewinds, bridged, rejections);
+        List<Start> all = Stream.concat(some.stream(), startsWithout(replaced).stream()).toList();
+        return new Footing(generation, all, writers, rewinds, bridged, rejections);
     }
 
     /// A bin's current checkpoint.

@@ -1,5 +1,7 @@
 package dev.tidewater.core.logbook;
 
+import dev.tidewater.core.ledger.Footing;
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import java.util.List;
 import java.util.Optional;
@@ -29,4 +31,7 @@ public interface LogbookStore {
 
     /// The lanes in which a point's checkpoints lack a file, or have wrong bytes. It reads all of them.
     CompletableFuture<List<LaneId>> damagedLanes(RestorePoint point);
+
+    /// The bins that have such files, among those of one lane. It may read a damaged file once for each bin.
+    CompletableFuture<BinSet> damagedBins(LaneId lane, Footing footing);
 }

@@ -5,6 +5,7 @@ import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.Widening;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import java.util.ArrayList;
@@ -75,10 +76,10 @@ public record RestorePoint(
         return new RestorePoint(later, footings, proven);
     }
 
-    /// The same with one lane's checkpoints from an earlier point.
-    public RestorePoint with(LaneId lane, RestorePoint earlier) {
+    /// The same with some of a lane's bins from an earlier point.
+    public RestorePoint with(LaneId lane, BinSet bins, RestorePoint earlier) {
         List<Footing> stage = new ArrayList<>(footings.get(lane.stage()));
-        stage.set(lane.index(), earlier.footing(lane).withRejectionsOf(footing(lane)));
+        stage.set(lane.index(), earlier.footing(lane).with(footing(lane).startsWithout(bins)).withRejectionsOf(footing(lane)));
         List<List<Footing>> all = new ArrayList<>(footings);
         all.set(lane.stage(), stage);
         return new RestorePoint(seal, all, proven);

@@ -1,8 +1,10 @@
 package dev.tidewater.core.coordinator;
 
+import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.LogbookStore;
 import dev.tidewater.core.logbook.RestorePoint;
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +44,11 @@ final class MemoryLogbook implements LogbookStore {
                 .filter(entry ->
                         entry instanceof Logbook.Page page && page.subject().equals(subject))
                 .toList());
+    }
+
+    @Override
+    public CompletableFuture<BinSet> damagedBins(LaneId lane, Footing footing) {
+        return CompletableFuture.completedFuture(BinSet.EMPTY);
     }
 
     @Override

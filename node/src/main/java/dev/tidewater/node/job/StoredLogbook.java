@@ -2,11 +2,13 @@ package dev.tidewater.node.job;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.LogbookStore;
 import dev.tidewater.core.logbook.Pages;
 import dev.tidewater.core.logbook.RestorePoint;
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.node.Retries;
 import dev.tidewater.state.io.SystemClock;
@@ -182,6 +184,12 @@ public final class StoredLogbook implements LogbookStore {
     @Override
     public CompletableFuture<List<Logbook.Entry>> readPages(String subject) {
         return persist(() -> readNow(subject::equals));
+    }
+
+    @Override
+    public CompletableFuture<BinSet> damagedBins(LaneId lane, Footing footing) {
+        Sweeper sweeper = new Sweeper(store, 1, new SystemClock(), 0);
+        return persist(() -> footing.damagedBins(some -> sweeper.hasFiles(lane, some)));
     }
 
     @Override

@@ -2,9 +2,11 @@ package dev.tidewater.sim.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.LogbookStore;
 import dev.tidewater.core.logbook.RestorePoint;
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.sim.world.Actor;
@@ -110,6 +112,11 @@ public final class SimLogbook {
                                 .toList(),
                         new CompletableFuture<>());
             }
+
+    @Override
+    public CompletableFuture<BinSet> damagedBins(LaneId lane, Footing footing) {
+        return call(actor, () -> footing.damagedBins(some -> store.hasFiles(lane, some)), new CompletableFuture<>());
+    }
 
             @Override
             public CompletableFuture<List<LaneId>> damagedLanes(RestorePoint point) {

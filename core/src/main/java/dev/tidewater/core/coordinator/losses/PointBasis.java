@@ -8,6 +8,7 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.logbook.Seal;
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,11 +42,9 @@ record PointBasis(RestorePoint point, Damage damage, Remains remains) implements
                 .or(() -> all.reversed().stream()
                         .filter(hasWholeInput.and(PointBasis::hasFiles))
                         .findFirst())
-                .or(() -> all.stream()
-                        .filter(hasWholeInput)
-                        .flatMap(basis -> basis.mendedFrom(newestFirst).stream())
-                        .filter(hasWholeInput)
-                        .min(Comparator.comparing(basis -> !basis.isWhole())))
+                .or(() -> mend(all, newestFirst, (point, lane) -> remains.damagedLanes(point).contains(lane) ? point.footing(lane).bins() : BinSet.EMPTY))
+                // To tell a lane's bins apart takes far longer.
+                .or(() -> mend(all, newestFirst, remains::damagedBins))
                 .orElseThrow(() -> all.stream().anyMatch(hasWholeInput)
                         ? refusal(
                                 "the restore points from before the loss need files that are corrupt or gone in the store",
@@ -80,9 +80,20 @@ record PointBasis(RestorePoint point, Damage damage, Remains remains) implements
                 || damage.layout().stages().stream().anyMatch(stage -> stage.reads(partition)));
     }
 
+    private static Optional<PointBasis> mend(
+            List<PointBasis> all,
+            List<RestorePoint> newestFirst,
+            BiFunction<RestorePoint, LaneId, BinSet> unusable) {
+        return all.stream()
+                .filter(PointBasis::hasWholeInput)
+                .flatMap(basis -> basis.mendedFrom(newestFirst, unusable).stream())
+                .filter(PointBasis::hasWholeInput)
+                .min(Comparator.comparing(basis -> !basis.isWhole()));
+    }
+
     private static String whyNone(Layout layout) {
         String why = "no restore point from before the loss is left";
-        return layout.spec().beginning().replaced().isEmpty() || layout.spec().resizing() != null
+        return layout.spec().beginning().replaced().isEmpty()
                 ? why
                 : why + " (the job that this one has replaced may have one; see `up --from URL --undo`)";
     }
@@ -99,18 +110,22 @@ record PointBasis(RestorePoint point, Damage damage, Remains remains) implements
         return !remains.isCertain() || remains.damagedLanes(point).isEmpty();
     }
 
-    /// A seal goes with any earlier checkpoints, so each lane whose files are damaged can take older ones.
-    private Optional<PointBasis> mendedFrom(List<RestorePoint> newestFirst) {
+    /// A seal goes with any earlier checkpoints, so each bin whose files are unusable can take older ones.
+    private Optional<PointBasis> mendedFrom(
+            List<RestorePoint> newestFirst, BiFunction<RestorePoint, LaneId, BinSet> unusable) {
         RestorePoint mended = point;
         for (LaneId lane : remains.damagedLanes(point)) {
-            Optional<RestorePoint> sound = newestFirst.stream()
-                    .filter(earlier -> point.canTake(lane, earlier)
-                            && !remains.damagedLanes(earlier).contains(lane))
-                    .findFirst();
-            if (sound.isEmpty()) {
+            BinSet lacking = unusable.apply(point, lane);
+            for (RestorePoint earlier : newestFirst) {
+                if (!lacking.isEmpty() && point.canTake(lane, earlier)) {
+                    BinSet sound = lacking.minus(unusable.apply(earlier, lane));
+                    mended = sound.isEmpty() ? mended : mended.with(lane, sound, earlier);
+                    lacking = lacking.minus(sound);
+                }
+            }
+            if (!lacking.isEmpty()) {
                 return Optional.empty();
             }
-            mended = mended.with(lane, sound.get());
         }
         return Optional.of(new PointBasis(mended, damage, remains));
     }

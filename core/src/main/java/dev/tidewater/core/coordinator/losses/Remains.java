@@ -10,14 +10,17 @@ import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.LogbookStore;
 import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.logbook.RestorePoint;
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -36,6 +39,7 @@ final class Remains {
     private final Map<Partition, CompletableFuture<Long>> ends = new HashMap<>();
     private final Map<Partition, Map<Long, CompletableFuture<Optional<Landmark>>>> batches = new HashMap<>();
     private final Map<List<List<Footing>>, CompletableFuture<List<LaneId>>> files = new HashMap<>();
+    private final Set<CompletableFuture<BinSet>> binQuestions = new HashSet<>();
     private final List<CompletableFuture<?>> unanswered = new ArrayList<>();
     private final Map<FirstRecord.Question, FirstRecord> searches = new LinkedHashMap<>();
     private final Map<Survivors.Question, Survivors> comparisons = new LinkedHashMap<>();
@@ -92,6 +96,17 @@ final class Remains {
     List<LaneId> damagedLanes(RestorePoint point) {
         LogbookStore other = stores.get(point.footings());
         return answer(files.computeIfAbsent(point.footings(), _ -> points.damagedLanes(point, other)), List.of());
+    }
+
+    /// It asks one such question at a time, since each can take long.
+    BinSet damagedBins(RestorePoint point, LaneId lane) {
+        if (!damagedLanes(point).contains(lane) || !isCertain()) {
+            return BinSet.EMPTY;
+        }
+        CompletableFuture<BinSet> question =
+                points.damagedBins(lane, point.footing(lane), stores.get(point.footings()));
+        binQuestions.add(question);
+        return answer(question, BinSet.EMPTY);
     }
 
     int partitions(String topic) {
@@ -173,6 +188,7 @@ final class Remains {
     void close() {
         comparisons.values().forEach(Survivors::close);
         searches.values().forEach(FirstRecord::close);
+        binQuestions.forEach(question -> question.cancel(false));
         files.values().forEach(question -> question.cancel(false));
     }
 

@@ -17,6 +17,7 @@ import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.logbook.PointId;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.logbook.Seal;
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
@@ -77,6 +78,7 @@ final class RestorePoints {
     private final List<CompletableFuture<?>> deleting = new ArrayList<>();
 
     private final Map<List<List<Footing>>, CompletableFuture<List<LaneId>>> readings = new HashMap<>();
+    private final Map<Map.Entry<LaneId, Footing>, CompletableFuture<BinSet>> binReadings = new HashMap<>();
 
     private Phase phase = new Resting();
     private @Nullable CompletableFuture<List<Logbook.Entry>> rereading;
@@ -157,7 +159,15 @@ final class RestorePoints {
                 _ -> requireNonNullElse(other, context.logbook()).damagedLanes(point));
     }
 
+    /// The same for the bins of one lane.
+    CompletableFuture<BinSet> damagedBins(LaneId lane, Footing footing, @Nullable LogbookStore other) {
+        return binReadings.computeIfAbsent(
+                Map.entry(lane, footing),
+                _ -> requireNonNullElse(other, context.logbook()).damagedBins(lane, footing));
+    }
+
     void forgetReadings() {
+        binReadings.clear();
         readings.clear();
     }
 
