@@ -165,11 +165,7 @@ public final class Leader {
         roster.responsive().forEach(director::review);
         startupGate = new StartupGate(context.settings(), roster, clock);
         detector = new FailureDetector(context.settings(), roster, context.log(), this::isCovered, clock);
-        losses = new Losses(
-                context,
-                List.copyOf(lanes.values()),
-                this::onHoldChanged,
-                this::upgrader);
+        losses = new Losses(context, List.copyOf(lanes.values()), this::onHoldChanged, this::upgrader);
         recaller = new Recaller(context);
         fencer = new Fencer(layout, context.log(), clock, this::clear);
         repeater = new FenceRepeater(fencer, context.log(), clock, context.fences());

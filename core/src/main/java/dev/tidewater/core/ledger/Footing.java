@@ -127,7 +127,8 @@ public record Footing(
     /// The same with other checkpoints for some bins.
     public Footing with(List<Start> some) {
         BinSet replaced = some.stream().map(Start::bins).reduce(BinSet.EMPTY, BinSet::union);
-        List<Start> all = Stream.concat(some.stream(), startsWithout(replaced).stream()).toList();
+        List<Start> all =
+                Stream.concat(some.stream(), startsWithout(replaced).stream()).toList();
         return new Footing(generation, all, writers, rewinds, bridged, rejections);
     }
 

@@ -79,7 +79,9 @@ public record RestorePoint(
     /// The same with some of a lane's bins from an earlier point.
     public RestorePoint with(LaneId lane, BinSet bins, RestorePoint earlier) {
         List<Footing> stage = new ArrayList<>(footings.get(lane.stage()));
-        stage.set(lane.index(), earlier.footing(lane).with(footing(lane).startsWithout(bins)).withRejectionsOf(footing(lane)));
+        stage.set(
+                lane.index(),
+                earlier.footing(lane).with(footing(lane).startsWithout(bins)).withRejectionsOf(footing(lane)));
         List<List<Footing>> all = new ArrayList<>(footings);
         all.set(lane.stage(), stage);
         return new RestorePoint(seal, all, proven);

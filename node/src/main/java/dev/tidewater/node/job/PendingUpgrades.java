@@ -44,7 +44,7 @@ final class PendingUpgrades {
     JobVersion first() {
         if (first == null) {
             JobVersion found = JobVersion.newestOf(List.of());
-            for (JobVersion version : saved.upgrades()) {
+            for (JobVersion version : unreplaced()) {
                 long dueInMs = version.fromMs() - saved.timeMs();
                 if (version.number() <= saved.version()
                         || dueInMs <= 0
@@ -55,6 +55,16 @@ final class PendingUpgrades {
             first = found;
         }
         return first;
+    }
+
+    /// An upgrade never begins if a later one is due no later than it.
+    private List<JobVersion> unreplaced() {
+        return saved.upgrades().stream()
+                .filter(version -> version.number() <= saved.version()
+                        || saved.upgrades().stream()
+                                .noneMatch(later ->
+                                        later.number() > version.number() && later.fromMs() <= version.fromMs()))
+                .toList();
     }
 
     private boolean addsTopics(JobVersion version, JobVersion before) {
@@ -78,7 +88,7 @@ final class PendingUpgrades {
                     .formatted(Instant.ofEpochMilli(last.fromMs()), last.fromMs() - saved.timeMs()));
         }
         List<JobVersion> taken = new ArrayList<>();
-        for (JobVersion version : saved.upgrades()) {
+        for (JobVersion version : unreplaced()) {
             // A version that only brings newer rules has the id of the one before.
             if (version.number() <= last.number() || version.id().equals(last.id())) {
                 continue;

@@ -1,9 +1,7 @@
 package dev.tidewater.node.job;
 
 import dev.tidewater.core.logbook.Logbook;
-import dev.tidewater.core.logbook.OutputCount;
 import dev.tidewater.core.model.Layout;
-import dev.tidewater.core.model.Restoration;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.kafka.BlockingLog;
 import dev.tidewater.kafka.TopicIdentity;
@@ -15,6 +13,8 @@ import dev.tidewater.state.savepoint.Savepoint;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -23,13 +23,14 @@ import org.slf4j.LoggerFactory;
 
 /// Makes a replaced job the job again, once Kafka has gone back to before its final savepoint. The restored job's first
 /// state then holds lost input, and only the replaced job has earlier restore points. That job finds the loss by
-/// itself. See `journal/bugs/witness-5.md`.
+/// itself. Any later restores and resizes are undone too. See `journal/bugs/witness-5.md`.
 ///
 /// Each step can be repeated, and the replaced job's stop is lifted last. Every method blocks.
 ///
 /// @param config the restored job's
 public record RestoreUndoing(Savepoint savepoint, SavedCode former, Config config, Topics topics) {
     private static final Logger LOG = LoggerFactory.getLogger(RestoreUndoing.class);
+    private static final String NOT_FROM_IT = "the job does not descend from this savepoint";
 
     /// The highest incarnation of a job and its undone successors, as far as its store can still tell.
     public static int lastIncarnation(JobRecord job) {
@@ -62,20 +63,22 @@ public record RestoreUndoing(Savepoint savepoint, SavedCode former, Config confi
         Layout layout = restored.layout(new Trial(JobCode.load(config)).hosted(restored), config);
         try (CheckpointStore own = CheckpointStore.attach(restored.store(config));
                 CheckpointStore formers = CheckpointStore.attach(replaced.store())) {
-            demandNoAcceptance(own, restored);
+            var _ = heirs(restored, layout);
             stopNodes.run();
-            demandNoAcceptance(own, restored);
+            List<Heir> heirs = heirs(restored, layout);
 
-            int last = Math.max(lastIncarnation(restored), JobResize.incarnationAfter(restored));
             StoredLogbook logbook = StoredLogbook.of(formers, former.job());
-            logbook.writeNow(new Logbook.Unrestored(last, OutputCount.noneOf(layout)));
+            logbook.writeNow(new Logbook.Unrestored(
+                    heirs.stream().mapToInt(Heir::lastIncarnation).max().orElseThrow(),
+                    heirs.stream().flatMap(Heir::abandonment).toList()));
             for (Topic sink : layout.topics()) {
                 if (sink.isCompactedSink()) {
                     CompactionHold.handOver(sink.name(), own, formers);
                 }
             }
-            new StoredAmendments(own).keepUnrestored();
-            deleteTopics(restored, layout, replaced);
+            for (Heir heir : heirs) {
+                giveUp(heir, replaced);
+            }
             JobRecord job = seen.amend(topics, newest -> newest.id().equals(restored.id()) ? replaced : newest);
             if (!job.id().equals(replaced.id())) {
                 throw new UserError("Another restore came first. Look at the job, and try again.");
@@ -95,15 +98,31 @@ public record RestoreUndoing(Savepoint savepoint, SavedCode former, Config confi
                 job = new StoredAmendments(store).findRestored().map(RestoredRecord.Copy::job);
             }
         }
-        return job.filter(this::isFromSavepoint)
-                .orElseThrow(() -> refusal("the job is not from this savepoint, or has been resized since"));
+        return job.filter(each ->
+                        each.spec().beginning().replaced().contains(former.job().id()))
+                .orElseThrow(() -> refusal(NOT_FROM_IT));
     }
 
-    private boolean isFromSavepoint(JobRecord job) {
-        Restoration start = job.spec().restoration();
-        return start != null
-                && start.savepoint().equals(savepoint.id())
-                && job.spec().beginning().replaced().contains(former.job().id());
+    /// The jobs that have followed the replaced one, newest first.
+    private List<Heir> heirs(JobRecord restored, Layout layout) throws IOException {
+        List<Heir> heirs = new ArrayList<>(List.of(Heir.read(restored, layout.graph(), restored.store(config))));
+        while (!heirs.getLast()
+                .job()
+                .spec()
+                .beginning()
+                .replaced()
+                .getLast()
+                .equals(former.job().id())) {
+            heirs.add(heirs.getLast().readFormer());
+        }
+        if (!heirs.getLast().start().savepoint().equals(savepoint.id())) {
+            throw refusal(NOT_FROM_IT);
+        }
+        // A job that has gone on may have trimmed the input of the former one's restore points.
+        if (heirs.stream().anyMatch(Heir::hasAcceptedLoss)) {
+            throw refusal("the restored job has accepted a loss");
+        }
+        return heirs;
     }
 
     private void demandGoneBack(JobRecord replaced) {
@@ -129,19 +148,22 @@ public record RestoreUndoing(Savepoint savepoint, SavedCode former, Config confi
         }
     }
 
-    /// A job that has gone on may have trimmed the input of the former one's restore points.
-    private static void demandNoAcceptance(CheckpointStore store, JobRecord restored) {
-        Logbook logbook = logbookOf(store, restored);
-        if (logbook.acceptances() > 0 || logbook.begun() != null) {
-            throw refusal("the restored job has accepted a loss");
-        }
-    }
-
-    private void deleteTopics(JobRecord restored, Layout layout, JobRecord replaced) {
+    /// Keeps it from being regained, and deletes the topics that only it has used.
+    private void giveUp(Heir heir, JobRecord replaced) throws IOException {
         Map<String, TopicIdentity> own = new TreeMap<>();
-        layout.topics().stream()
-                .filter(topic -> !TopicClaims.isUsers(layout, topic))
-                .forEach(topic -> own.computeIfAbsent(topic.name(), restored.topics()::get));
+        try (CheckpointStore store = CheckpointStore.attach(heir.store())) {
+            StoredAmendments stored = new StoredAmendments(store);
+            stored.keepUnrestored();
+            for (Heir.Part each : heir.layouts()) {
+                Layout layout = each.layout();
+                own.putAll(stored.ownTopics(layout.spec().incarnation()));
+                layout.topics().stream()
+                        .filter(topic -> !TopicClaims.isUsers(layout, topic))
+                        .forEach(
+                                topic -> Optional.ofNullable(heir.job().topics().get(topic.name()))
+                                        .ifPresent(known -> own.put(topic.name(), known)));
+            }
+        }
         own.keySet().removeAll(replaced.topics().keySet());
         new TopicSetup(topics).delete(StoredAmendments.leftOf(own, topics));
     }

@@ -7,6 +7,7 @@ import dev.tidewater.kafka.Topics;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ public record StoredAmendments(CheckpointStore store) {
     private static final String MIGRATION = "migration.1";
     private static final String RESTORED = "restored.1";
     private static final String UNRESTORED = "unrestored.1";
+    private static final String LAYOUT = "layout-";
     private static final String TOPICS = "topics-";
 
     record Migrated(Migration migration, @Nullable Conversion conversion, String fingerprint) {
@@ -71,8 +73,19 @@ public record StoredAmendments(CheckpointStore store) {
         return PackedJson.find(store, FOLDER, successorOf(incarnation), JobSpec.class);
     }
 
+    /// Those of all resizes that have divided the state.
+    List<JobSpec> successors() throws IOException {
+        List<JobSpec> all = new ArrayList<>();
+        for (String file : store.list(FOLDER)) {
+            if (file.startsWith(LAYOUT)) {
+                PackedJson.find(store, FOLDER, file, JobSpec.class).ifPresent(all::add);
+            }
+        }
+        return all;
+    }
+
     private static String successorOf(int incarnation) {
-        return "layout-" + incarnation + ".1";
+        return LAYOUT + incarnation + ".1";
     }
 
     /// Notes the topics that no other layout of the job uses, and that go when this one does.
@@ -86,7 +99,11 @@ public record StoredAmendments(CheckpointStore store) {
     }
 
     List<String> ownTopicsLeft(int incarnation, Topics kafka) throws IOException {
-        return leftOf(topicsIn(topicsOf(incarnation)), kafka);
+        return leftOf(ownTopics(incarnation), kafka);
+    }
+
+    Map<String, TopicIdentity> ownTopics(int incarnation) throws IOException {
+        return topicsIn(topicsOf(incarnation));
     }
 
     /// Those that are still there. One that somebody has made anew is another topic.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import dev.tidewater.api.table.Rows;
 import dev.tidewater.api.table.TableDraft;
@@ -17,9 +18,12 @@ import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
+import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.logbook.OutputCount;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Topic;
@@ -375,6 +379,43 @@ class JobRestoreTest {
         return set.getLast();
     }
 
+    @Test
+    void twoRestoresAndAResizeAreUndoneAtOnce() throws IOException {
+        Config config = config("far", "List");
+        JobRecord first = JobCreation.ensure(config, _ -> {});
+        Layout layout = first.layout(JobCode.load(config), config);
+        append("far-in");
+        String url = save(config, first, "far-last", 0L, 1);
+        Config next = config.with(Map.of("store", dir.resolve("far-2").toString()));
+        JobRecord second = restore(url, next, Map.of());
+        Config last = config.with(Map.of("store", dir.resolve("far-3").toString()));
+        JobRecord third = restore(save(next, second, "far-later", 0L, 1), last, Map.of());
+        JobSpec resized = Json.read(
+                new String(Json.write(third.spec()), UTF_8)
+                        .replace("\"incarnation\":3", "\"incarnation\":4")
+                        .getBytes(UTF_8),
+                JobSpec.class);
+        try (CheckpointStore store = CheckpointStore.attach(last.store())) {
+            new StoredAmendments(store).keepSuccessor(resized);
+        }
+
+        TopicSetup setup = new TopicSetup(kafka);
+        setup.delete(List.of("far-in"));
+        Waits.until(Waits.FOREVER, Duration.ofMillis(50), () -> !kafka.exists("far-in"));
+        JobRecord earlier = withTopics(first, setup.create(layout, first.durability()));
+        var _ = third.amend(kafka, _ -> earlier);
+
+        assertThat(undo(url, last)).isEqualTo(earlier);
+        assertThat(List.of(next, last)).allMatch(each -> RestoredRecord.regain(earlier, each, kafka).equals(earlier));
+        assertThat(RestoreUndoing.lastIncarnation(earlier)).isEqualTo(4);
+        try (CheckpointStore store = CheckpointStore.attach(first.store())) {
+            assertThat(new Logbook(StoredLogbook.of(store, first).readNow()).undoneCounts())
+                    .allMatch(count -> count.count() == 0)
+                    .map(OutputCount::incarnation)
+                    .containsOnly(2, 3, 4);
+        }
+    }
+
     private static JobRecord withTopics(JobRecord job, Map<String, TopicIdentity> topics) {
         return job.with(new JobRecord.Incarnation(job.spec(), topics), null);
     }
@@ -425,20 +466,50 @@ class JobRestoreTest {
         assertThat(later.spec().beginning().upgrades()).isEmpty();
     }
 
+    @Test
+    void anUpgradeThatALaterOneHasReplacedStaysAway() throws IOException {
+        Map<String, String> shorter = Map.of("life", "PT9H");
+        Map<String, String> wider = Map.of("compacted", "yes");
+
+        JobRecord dropped = restoreBefore("dropped", new Due(90_000, shorter), new Due(60_000, Map.of("life", "PT8H", "compacted", "yes")));
+        JobRecord sooner = restoreBefore("sooner", new Due(90_000, shorter), new Due(60_000, shorter));
+        JobRecord narrow = restoreBefore("narrow", new Due(8_000, wider), new Due(5_000, shorter));
+
+        assertSoftly(softly -> {
+            softly.assertThat(dropped.spec().beginning().upgrades()).isEmpty();
+            softly.assertThat(sooner.spec().beginning().upgrades())
+                    .extracting(JobVersion::fromMs)
+                    .containsExactly(sooner.spec().restoredMs() + 60_000);
+            softly.assertThat(narrow.params()).doesNotContainKey("compacted");
+        });
+    }
+
+    /// An upgrade that is due so long after the savepoint's time.
+    private record Due(long inMs, Map<String, String> params) {}
+
     private static JobRecord restoreBeforeUpgrade(String name, long beforeMs) throws IOException {
         return restoreBeforeUpgrade(name, beforeMs, Map.of("alarms", "expiring"));
     }
 
     private static JobRecord restoreBeforeUpgrade(String name, long beforeMs, Map<String, String> params)
             throws IOException {
+        return restoreBefore(name, new Due(beforeMs, params));
+    }
+
+    private static JobRecord restoreBefore(String name, Due... upgrades) throws IOException {
         Config config = config(name, "List");
         JobRecord job = JobCreation.ensure(config, _ -> {});
         JobCode code = JobCode.load(config);
         long timeMs = Math.max(TIME_MS, job.spec().startMs() + 2);
-        String id = new VersionStore(job, code, code.graph(job.params()), job.store(), dir)
-                .draft(new UpgradesView(List.of(), 0, 0), null, params, Consent.NONE, timeMs)
-                .store();
-        String url = save(config, job, name + "-last", 0L, 0, List.of(new JobVersion(2, id, timeMs + beforeMs)));
+        VersionStore store = new VersionStore(job, code, code.graph(job.params()), job.store(), dir);
+        List<JobVersion> pending = new ArrayList<>();
+        for (Due due : upgrades) {
+            long fromMs = timeMs + due.inMs();
+            String id = store.draft(new UpgradesView(List.copyOf(pending), 0, 0), null, due.params(), Consent.NONE, fromMs)
+                    .store();
+            pending.add(new JobVersion(pending.size() + 2, id, fromMs));
+        }
+        String url = save(config, job, name + "-last", 0L, 0, pending);
 
         return restore(url, config, Map.of("store", dir.resolve(name + "-2").toString()));
     }

@@ -84,7 +84,12 @@ final class Acceptance {
     private final Recovery recovery;
     private Phase phase;
 
-    Acceptance(CoordinatorContext context, Lookout lookout, AcceptanceCopies copies, Upgrader upgrader, Recovery recovery) {
+    Acceptance(
+            CoordinatorContext context,
+            Lookout lookout,
+            AcceptanceCopies copies,
+            Upgrader upgrader,
+            Recovery recovery) {
         this.context = context;
         this.lookout = lookout;
         this.logbook = lookout.logbook();

@@ -32,7 +32,12 @@ final class Growth {
     ///
     /// @param earlierMs where an earlier acceptance has had it stop, likewise
     /// @param isTooLate whether a stop at some time could find only some lanes in a version
-    static long stopMs(List<Logbook.Found> losses, long earlierMs, List<JobVersion> upgrades, BiPredicate<JobVersion, Long> isTooLate, Remains remains) {
+    static long stopMs(
+            List<Logbook.Found> losses,
+            long earlierMs,
+            List<JobVersion> upgrades,
+            BiPredicate<JobVersion, Long> isTooLate,
+            Remains remains) {
         long stopMs = losses.stream()
                 .filter(found -> found.lost().added())
                 .mapToLong(found -> Math.min(
@@ -42,7 +47,8 @@ final class Growth {
         // After an acceptance the lanes have gone back, and no longer tell when they began a version.
         boolean isNew = stopMs < earlierMs;
         for (JobVersion version : upgrades.reversed()) {
-            if (version.fromMs() < stopMs && (stopMs - version.fromMs() < UPGRADE_MS || (isNew && isTooLate.test(version, stopMs)))) {
+            if (version.fromMs() < stopMs
+                    && (stopMs - version.fromMs() < UPGRADE_MS || (isNew && isTooLate.test(version, stopMs)))) {
                 stopMs = version.fromMs();
             }
         }

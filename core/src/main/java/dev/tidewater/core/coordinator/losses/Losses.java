@@ -77,7 +77,8 @@ public final class Losses {
     private boolean isUndone;
 
     /// @param onHoldChanged told of each lane that is halted, or in which decisions may be made from now on
-    public Losses(CoordinatorContext context, List<Lane> lanes, Consumer<Lane> onHoldChanged, Supplier<Upgrader> upgrader) {
+    public Losses(
+            CoordinatorContext context, List<Lane> lanes, Consumer<Lane> onHoldChanged, Supplier<Upgrader> upgrader) {
         this.context = context;
         this.lanes = lanes;
         this.onHoldChanged = onHoldChanged;
@@ -367,7 +368,8 @@ public final class Losses {
         }
         if (command == null) {
             command = new Command(
-                    new Acceptance(context, ready(), requireNonNull(copies), upgrader.get(), recovery), new CompletableFuture<>());
+                    new Acceptance(context, ready(), requireNonNull(copies), upgrader.get(), recovery),
+                    new CompletableFuture<>());
         }
         return command.answer();
     }

@@ -42,7 +42,12 @@ record PointBasis(RestorePoint point, Damage damage, Remains remains) implements
                 .or(() -> all.reversed().stream()
                         .filter(hasWholeInput.and(PointBasis::hasFiles))
                         .findFirst())
-                .or(() -> mend(all, newestFirst, (point, lane) -> remains.damagedLanes(point).contains(lane) ? point.footing(lane).bins() : BinSet.EMPTY))
+                .or(() -> mend(
+                        all,
+                        newestFirst,
+                        (point, lane) -> remains.damagedLanes(point).contains(lane)
+                                ? point.footing(lane).bins()
+                                : BinSet.EMPTY))
                 // To tell a lane's bins apart takes far longer.
                 .or(() -> mend(all, newestFirst, remains::damagedBins))
                 .orElseThrow(() -> all.stream().anyMatch(hasWholeInput)
@@ -81,9 +86,7 @@ record PointBasis(RestorePoint point, Damage damage, Remains remains) implements
     }
 
     private static Optional<PointBasis> mend(
-            List<PointBasis> all,
-            List<RestorePoint> newestFirst,
-            BiFunction<RestorePoint, LaneId, BinSet> unusable) {
+            List<PointBasis> all, List<RestorePoint> newestFirst, BiFunction<RestorePoint, LaneId, BinSet> unusable) {
         return all.stream()
                 .filter(PointBasis::hasWholeInput)
                 .flatMap(basis -> basis.mendedFrom(newestFirst, unusable).stream())
