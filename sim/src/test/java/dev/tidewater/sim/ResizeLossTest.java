@@ -11,7 +11,6 @@ import dev.tidewater.sim.ResizeLossScene.Part;
 import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.world.Dice;
-import dev.tidewater.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -239,7 +238,6 @@ class ResizeLossTest {
     }
 
     @Test
-    @KnownBug(id = "J-52", failsWith = "has been taking its savepoint for 100 s")
     void aResizeDoesNotWaitOutALongCheckpointInterval() {
         try (ResizeLossScene scene = new ResizeLossScene(1, 300_000)) {
             scene.resize(2);

@@ -49,6 +49,9 @@ public final class Checkpointer {
     /// takeover scans, and nobody would notice an absent store until it was needed.
     private static final long REFRESH_MS = 60_000;
 
+    /// The longest rest while a savepoint waits for the lane's next checkpoints.
+    private static final long SAVING_REST_MS = 10_000;
+
     /// In a backlog the same cells change many times over, and output is late already, so checkpoints are rarer.
     private static final int BACKLOG_STRETCH = 2;
     /// With a warm standby, a checkpoint is for the loss of both copies. Their takers replay at most so many events.
@@ -131,7 +134,7 @@ public final class Checkpointer {
     public LedgerRecord.@Nullable Published advance(long nowMs) {
         switch (phase) {
             case Resting(long sinceMs, long forMs)
-            when nowMs - sinceMs >= forMs * context.state().checkpointStretch() -> {
+            when hasRested(nowMs - sinceMs, forMs) -> {
                 if (nowMs - refreshedMs >= REFRESH_MS) {
                     refreshedMs = nowMs;
                     stale.set(0, context.layout().stage(lane.stage()).binsPerLane());
@@ -241,6 +244,14 @@ public final class Checkpointer {
             bytes += stride * copy.bin.cells().sizeBytes();
         }
         return Math.clamp(bytes / Holding.BYTES_PER_RECORD, LEAST_REPLAYED_EVENTS, MOST_REPLAYED_EVENTS);
+    }
+
+    private boolean hasRested(long restedMs, long forMs) {
+        var stretch = context.state().checkpointStretch();
+        return restedMs >= forMs * stretch
+                || (ledger.saving() != null
+                        && restedMs >= SAVING_REST_MS * stretch
+                        && ledger.groups().stream().anyMatch(group -> isAwaitedBySavepoint(group.status().current())));
     }
 
     private boolean isAwaitedBySavepoint(Checkpoint current) {
