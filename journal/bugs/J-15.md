@@ -10,10 +10,13 @@
 
 A lane that has no whole checkpoint from before the loss in any point, and whose earlier input is trimmed, cannot be computed again by any program if that is true of one of its bins.
 
+## Bins of one lane
+
+A second reading showed that it still refused if every point had a damaged bin in one lane, although each bin was whole in some point.
+If mixing by lane finds nothing, the leader now finds the damaged bins by halving each checkpoint that fails (`Footing.damagedBins`), and mixes by bin.
+That can read a damaged file about twice for each of its bins, so it comes last. `MixedPointsTest.eachBinGoesBackToAPointThatIsWholeForIt` shows it.
+
 ## Still open
 
-A second reading showed that the command refuses more than that.
-
-- Points are mixed by lane, and not by bin. So it refuses if every point has a damaged bin in one lane, although each bin is whole in some point. A fix has to choose checkpoints for each bin.
-  `MixedPointsTest.eachBinGoesBackToAPointThatIsWholeForIt` is expected to fail.
-- It also refuses if the lane's whole point precedes another accepted loss. That was found by reading, and has no test.
+It refuses if a bin's only whole checkpoint precedes another accepted loss, since a seal does not vouch for a replay from before an acceptance.
+`MixedPointsTest.aLaneGoesBackToBeforeAnEarlierAcceptance` is expected to fail.

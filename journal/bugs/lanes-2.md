@@ -28,13 +28,17 @@ It costs some seconds of abandoned output, and the pause of a restore. Each save
 | Add lanes in place | It renumbers the ledger's partitions, and moves keys between bins. |
 | Give `accept-loss` a folder, and order the savepoint with the rollback | A savepoint that fails or is cancelled would let the lanes go on. The stop has to exist by itself anyway. |
 
+## An upgrade that only some lanes have begun
+
+A savepoint needs all lanes in one version. At first the stop moved only to before an upgrade that was due within 10 s of it, so the savepoint failed if a lane heard of one later still.
+It now also moves if any lane's checkpoint or report shows no beginning before the stop (`LaneVersions.mayLackAt`), as long as a point precedes the upgrade.
+That abandons the output since the upgrade, which the restored job sends again. `GrownSourceTest.aLaneThatBeginsAnUpgradeAfterTheStopDoesNotFailTheSavepoint` shows it.
+
 ## What is left
 
 - A job with no whole point from before that time can keep its state if all of its newest checkpoints precede that time (`RestoreLossTest.aGrownSourceHasAWayOnWithoutAnyPoint`).
   Its savepoint then has the bridges go on from their beginnings, unless a point still holds for them.
   Otherwise it needs an earlier savepoint. That is a true limit: the state that is left has had a key's later records without the earlier ones, and no state from before them is left to compute it from.
-- A savepoint needs all lanes in one version. The stop is moved to before an upgrade that was due within 10 s of it. If a lane began the version later still, and after the stop, the savepoint fails, and the job needs an earlier one.
-  That is an open bug, and no limit. `Growth.stopMs` goes by when the upgrade was due, and a fix has to go by when each lane began it.
-  `GrownSourceTest.aLaneThatBeginsAnUpgradeAfterTheStopDoesNotFailTheSavepoint` is expected to fail.
+- If a lane begins an upgrade after the stop, and no point precedes that upgrade, the job needs an earlier savepoint too. Its other lanes then have no state from before the new version.
 
 `GrownSourceTest` shows it in the simulator, and `going-back/resized RELEASE wait:10 grow:4 back restore:4 check` on a real cluster.

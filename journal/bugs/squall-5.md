@@ -16,3 +16,9 @@
 
 A version that adds topics therefore holds from the savepoint's time if it is due within 10 s of it, which covers every upgrade that the job had begun. `up` says by how much it is early.
 A later one has to be given again, as in 0.5.0.
+
+## An upgrade that a later one had replaced
+
+A reading of this fix led to a bug in it, which was in no release. An upgrade never begins if a later one is due no later, but the savepoint lists both.
+The restore took over the replaced one if the other had to be given again, and even started with it if it added topics and was due within 10 s.
+`PendingUpgrades` now leaves those out. `JobRestoreTest.anUpgradeThatALaterOneHasReplacedStaysAway` shows it.

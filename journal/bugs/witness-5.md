@@ -26,11 +26,25 @@ So `up --from URL --undo` makes it the job again (`RestoreUndoing`), and it then
 
 It costs one option, and two small files in the stores.
 
+## Later restores and resizes
+
+At first the undoing was refused if the restored job had been resized, or replaced in turn, so the lost input stayed in the state. The second case was found by reading.
+It needs counts of 0 for every layout that has sent output since the savepoint. `Heir` reads a job's layouts from its store, and finds the job that it replaced in its savepoint.
+The undoing follows that chain back, and gives up each job on it. So it needs their stores and savepoints, and a restore does no more work than before.
+
 ## What is left
 
-- If only some partitions go back, the replaced job's ledgers and exchanges stay deleted, and its restore points cannot be replayed. A fix would keep those topics and spare their input for `input-retention`, as a resize does. We did not build that.
-- A job that was resized after its restore is refused, since the counts of all its layouts would be needed.
-- Once the old store is deleted, no state from before the loss exists, so no program could go back.
+If only some partitions go back, the replaced job's own topics stay deleted, and the undoing is refused. We made two attempts.
 
-`RestoreLossTest`, and `aRestoreThatKafkaHasLostIsRegainedFromTheStore` and `aRestoreIsUndoneOnlyOnceKafkaHasGoneBackPastItsSavepoint` in `JobRestoreTest`, show the fixes.
+1. In the simulator, the former job came back with its topics in three conditions. With all of them kept, `accept-loss` succeeded but output stayed missing, since the ledgers hold the stop.
+   With empty ledgers and kept exchanges, it went back to a point and was right. With all of them empty it could only go back to its start, which needs all of its input.
+2. So we had the undoing create empty ledgers for a job of one stage, once it had found a point with whole input and files. On a real cluster that lost 6,624 inputs of one partition, state and answers were then exact.
+   But the job also sent 3,738 rejects for no bad input, and `verify` failed on the restored job's output in the sinks. We took the change out again.
+
+By reading, those rejects are the records that the restored job had written to the source's other partition. A job knows its predecessors' secrets (`FormerRecords`), but not a successor's.
+A fix has to put that secret and the undone incarnations into the job's record, for the engine, `verify` and any later restore. For later stages and bridges, a restore also has to keep their topics for `input-retention`.
+
+Once the old store is deleted, no state from before the loss exists, so no program could go back.
+
+`RestoreLossTest` shows the fixes, as do `aRestoreThatKafkaHasLostIsRegainedFromTheStore`, `aRestoreIsUndoneOnlyOnceKafkaHasGoneBackPastItsSavepoint` and `twoRestoresAndAResizeAreUndoneAtOnce` in `JobRestoreTest`.
 `RestoreLossTest.theJobGoesBackPastItsSavepointIfOnlyASourceHas` is expected to fail.

@@ -5,4 +5,4 @@
 - **Cause.** `Resizer.tidy` compared the savepoint's expiry with its own wall clock.
 - **Fix.** It goes by the time for which the layout has had a leader, as restore points do. Its retries go by the monotonic clock.
 - **Cost.** The savepoint stays for longer by the time that the job is down, like the input after it.
-- **Test.** `WallClockTest` forbids the coordinator to read its own wall clock.
+- **Test.** `WallClockTest` forbids the coordinator to read its own wall clock. `going-back/leaders-clock` shows it on a real cluster.

@@ -249,7 +249,7 @@ public final class Logbook {
     /// A job that was restored from this one's final savepoint has been given up, and this one goes on in its place.
     ///
     /// @param incarnation the highest that the other has had
-    /// @param counts 0 for each of its bins
+    /// @param counts 0 for each bin of each layout that has followed this one
     public record Unrestored(int incarnation, List<OutputCount> counts) implements Entry {
         @Override
         public String name() {
