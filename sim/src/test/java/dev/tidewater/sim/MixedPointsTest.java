@@ -83,7 +83,8 @@ class MixedPointsTest {
             assertThat(scene.leader().losses()).isNotEmpty().allMatch(loss -> loss.acceptedMs() != null);
             sendToBothLanes(scene);
             scene.pass(20);
-            List<Stored> output = scene.world.brokers().partitions("out").getFirst().records();
+            List<Stored> output =
+                    scene.world.brokers().partitions("out").getFirst().records();
             assertThat(output.subList(output.size() - 16, output.size()))
                     .map(MixedPointsTest::countIn)
                     .as("each key has had seven inputs, of which one is lost")
@@ -111,8 +112,11 @@ class MixedPointsTest {
                     store.client().delete("lane-0-" + lane, manifest);
                 }
             }
-            assertThat(points).anyMatch(point -> store.hasFiles(new LaneId(0, 0), point.footing(new LaneId(0, 0)).stored())
-                    && point.footing(new LaneId(0, 0)).firstRead() >= scene.source.start());
+            assertThat(points)
+                    .anyMatch(point -> store.hasFiles(
+                                    new LaneId(0, 0),
+                                    point.footing(new LaneId(0, 0)).stored())
+                            && point.footing(new LaneId(0, 0)).firstRead() >= scene.source.start());
 
             scene.acceptLosses();
             sendToBothLanes(scene);

@@ -406,7 +406,8 @@ class JobRestoreTest {
         var _ = third.amend(kafka, _ -> earlier);
 
         assertThat(undo(url, last)).isEqualTo(earlier);
-        assertThat(List.of(next, last)).allMatch(each -> RestoredRecord.regain(earlier, each, kafka).equals(earlier));
+        assertThat(List.of(next, last))
+                .allMatch(each -> RestoredRecord.regain(earlier, each, kafka).equals(earlier));
         assertThat(RestoreUndoing.lastIncarnation(earlier)).isEqualTo(4);
         try (CheckpointStore store = CheckpointStore.attach(first.store())) {
             assertThat(new Logbook(StoredLogbook.of(store, first).readNow()).undoneCounts())
@@ -471,7 +472,8 @@ class JobRestoreTest {
         Map<String, String> shorter = Map.of("life", "PT9H");
         Map<String, String> wider = Map.of("compacted", "yes");
 
-        JobRecord dropped = restoreBefore("dropped", new Due(90_000, shorter), new Due(60_000, Map.of("life", "PT8H", "compacted", "yes")));
+        JobRecord dropped = restoreBefore(
+                "dropped", new Due(90_000, shorter), new Due(60_000, Map.of("life", "PT8H", "compacted", "yes")));
         JobRecord sooner = restoreBefore("sooner", new Due(90_000, shorter), new Due(60_000, shorter));
         JobRecord narrow = restoreBefore("narrow", new Due(8_000, wider), new Due(5_000, shorter));
 
@@ -505,7 +507,8 @@ class JobRestoreTest {
         List<JobVersion> pending = new ArrayList<>();
         for (Due due : upgrades) {
             long fromMs = timeMs + due.inMs();
-            String id = store.draft(new UpgradesView(List.copyOf(pending), 0, 0), null, due.params(), Consent.NONE, fromMs)
+            String id = store.draft(
+                            new UpgradesView(List.copyOf(pending), 0, 0), null, due.params(), Consent.NONE, fromMs)
                     .store();
             pending.add(new JobVersion(pending.size() + 2, id, fromMs));
         }

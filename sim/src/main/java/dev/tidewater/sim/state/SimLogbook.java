@@ -113,10 +113,13 @@ public final class SimLogbook {
                         new CompletableFuture<>());
             }
 
-    @Override
-    public CompletableFuture<BinSet> damagedBins(LaneId lane, Footing footing) {
-        return call(actor, () -> footing.damagedBins(some -> store.hasFiles(lane, some)), new CompletableFuture<>());
-    }
+            @Override
+            public CompletableFuture<BinSet> damagedBins(LaneId lane, Footing footing) {
+                return call(
+                        actor,
+                        () -> footing.damagedBins(some -> store.hasFiles(lane, some)),
+                        new CompletableFuture<>());
+            }
 
             @Override
             public CompletableFuture<List<LaneId>> damagedLanes(RestorePoint point) {

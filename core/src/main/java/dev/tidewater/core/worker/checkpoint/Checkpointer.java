@@ -251,7 +251,9 @@ public final class Checkpointer {
         return restedMs >= forMs * stretch
                 || (ledger.saving() != null
                         && restedMs >= SAVING_REST_MS * stretch
-                        && ledger.groups().stream().anyMatch(group -> isAwaitedBySavepoint(group.status().current())));
+                        && ledger.groups().stream()
+                                .anyMatch(group ->
+                                        isAwaitedBySavepoint(group.status().current())));
     }
 
     private boolean isAwaitedBySavepoint(Checkpoint current) {
