@@ -46,6 +46,9 @@ final class PendingUpgrades {
             JobVersion found = JobVersion.newestOf(List.of());
             for (JobVersion version : unreplaced()) {
                 long dueInMs = version.fromMs() - saved.timeMs();
+                if (version.number() > saved.version() && isRewritten()) {
+                    break;
+                }
                 if (version.number() <= saved.version()
                         || dueInMs <= 0
                         || (saved.stopped() && dueInMs <= UNDONE_MS && addsTopics(version, found))) {
@@ -65,6 +68,23 @@ final class PendingUpgrades {
                                 .noneMatch(later ->
                                         later.number() > version.number() && later.fromMs() <= version.fromMs()))
                 .toList();
+    }
+
+    /// Whether [TableSavepoint#rewrite] has put in other code or parameters, which a pending upgrade would take back.
+    /// Its versions begin just before the savepoint's time, and were made to follow no other.
+    private boolean isRewritten() {
+        Recipe before = versions.recipe(JobVersion.FIRST_ID);
+        for (JobVersion version : saved.upgrades()) {
+            Recipe recipe = versions.recipe(version.id());
+            if (version.fromMs() == saved.timeMs() - 1
+                    && recipe.after() == null
+                    && !(recipe.fingerprint().equals(before.fingerprint())
+                            && recipe.params().equals(before.params()))) {
+                return true;
+            }
+            before = recipe;
+        }
+        return false;
     }
 
     private boolean addsTopics(JobVersion version, JobVersion before) {
@@ -93,7 +113,7 @@ final class PendingUpgrades {
             if (version.number() <= last.number() || version.id().equals(last.id())) {
                 continue;
             }
-            String id = saved.stopped() && isSame ? storeAgain(version, last, taken, store) : null;
+            String id = saved.stopped() && isSame && !isRewritten() ? storeAgain(version, last, taken, store) : null;
             if (id == null) {
                 progress.accept(
                         "An upgrade had yet to begin at the savepoint's time. Give it again if you still want it.");

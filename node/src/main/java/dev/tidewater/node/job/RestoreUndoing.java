@@ -57,7 +57,11 @@ public record RestoreUndoing(Savepoint savepoint, SavedCode former, Config confi
             return seen;
         }
         JobRecord restored = restored(seen);
-        JobRecord replaced = former.job().lastIn(topics).orElseThrow(() -> refusal("this Kafka never had its job"));
+        JobRecord replaced = former.job()
+                .lastIn(topics)
+                .orElseThrow(
+                        () -> refusal(
+                                "this Kafka never had its job (if it has gone back past several restores, give an earlier savepoint)"));
         demandGoneBack(replaced);
         StoreClaim.demand(replaced.store(), replaced.id());
         Layout layout = restored.layout(new Trial(JobCode.load(config)).hosted(restored), config);

@@ -486,6 +486,27 @@ class JobRestoreTest {
         });
     }
 
+    @Test
+    void aPendingUpgradeDoesNotTakeBackWhatAChangedSavepointHasPutIn() throws IOException {
+        JobRecord later = restoreChanged("mended", 60_000, Map.of("param.life", "PT20H"));
+        JobRecord due = restoreChanged("prompt", 0, Map.of("param.life", "PT20H"));
+        JobRecord same = restoreChanged("alike", 60_000, Map.of());
+
+        assertSoftly(softly -> {
+            softly.assertThat(later.spec().beginning().upgrades()).isEmpty();
+            softly.assertThat(due.params()).containsEntry("life", "PT20H");
+            softly.assertThat(same.spec().beginning().upgrades()).hasSize(1);
+        });
+    }
+
+    private static JobRecord restoreChanged(String name, long dueInMs, Map<String, String> changes) throws IOException {
+        Config config = config(name, "List");
+        String url = dir.resolve(name + "-copy").toString();
+        new TableSavepoint(config.with(changes), "Visits$Load", List.of(), url)
+                .rewrite(saveBefore(config, name, new Due(dueInMs, Map.of("life", "PT9H"))), Consent.NONE);
+        return restore(url, config, Map.of("store", dir.resolve(name + "-2").toString()));
+    }
+
     /// An upgrade that is due so long after the savepoint's time.
     private record Due(long inMs, Map<String, String> params) {}
 
@@ -500,6 +521,13 @@ class JobRestoreTest {
 
     private static JobRecord restoreBefore(String name, Due... upgrades) throws IOException {
         Config config = config(name, "List");
+        return restore(
+                saveBefore(config, name, upgrades),
+                config,
+                Map.of("store", dir.resolve(name + "-2").toString()));
+    }
+
+    private static String saveBefore(Config config, String name, Due... upgrades) throws IOException {
         JobRecord job = JobCreation.ensure(config, _ -> {});
         JobCode code = JobCode.load(config);
         long timeMs = Math.max(TIME_MS, job.spec().startMs() + 2);
@@ -512,9 +540,7 @@ class JobRestoreTest {
                     .store();
             pending.add(new JobVersion(pending.size() + 2, id, fromMs));
         }
-        String url = save(config, job, name + "-last", 0L, 0, pending);
-
-        return restore(url, config, Map.of("store", dir.resolve(name + "-2").toString()));
+        return save(config, job, name + "-last", 0L, 0, pending);
     }
 
     @Test
