@@ -193,6 +193,7 @@ public final class SimPartition {
         fenceOffsets.values().removeIf(marker -> marker >= offset);
         fencedAtNs.keySet().retainAll(fenceOffsets.keySet());
         records = new ArrayList<>(records.subList(0, indexOf(offset)));
+        aborted.clear(Math.toIntExact(offset), Integer.MAX_VALUE);
         lineage.goBackTo(offset);
         if (start > offset) {
             // A disk that lacks those records has not heard of their trimming either.
