@@ -254,7 +254,9 @@ public sealed interface WorkerMessage {
 
     /// When the job's versions begin in a lane. From the third format on, it goes to the leader with each heartbeat
     /// until a checkpoint shows the same.
-    record Upgraded(LaneId lane, List<JobVersion> versions) implements WorkerMessage {}
+    ///
+    /// @param writer its id, or null from a release before 0.6.0
+    record Upgraded(LaneId lane, List<JobVersion> versions, @Nullable Long writer) implements WorkerMessage {}
 
     /// What the writer's machine takes the time to be. From the fifth format on, it goes to the leader every second,
     /// and at once with a new doubt.

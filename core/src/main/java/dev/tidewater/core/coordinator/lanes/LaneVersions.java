@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.lanes;
 
+import dev.tidewater.core.message.WorkerMessage;
 import static dev.tidewater.core.model.JobVersion.newestOf;
 
 import dev.tidewater.core.model.Channel;
@@ -29,14 +30,24 @@ final class LaneVersions {
         this.lanes = lanes;
     }
 
-    /// Returns whether it is news.
-    boolean onReport(LaneId lane, List<JobVersion> versions) {
+    /// Returns whether it is news. A writer that has been evicted may speak of records that the lane has lost since.
+    boolean onReport(WorkerMessage.Upgraded report) {
+        LaneId lane = report.lane();
+        List<JobVersion> versions = report.versions();
+        Long writer = report.writer();
+        if (writer != null && lanes.stream().noneMatch(each -> each.id().equals(lane) && isHeldBy(each, writer))) {
+            return false;
+        }
         boolean isNews = newestOf(versions).number()
                 > newestOf(reported.getOrDefault(lane, List.of())).number();
         if (isNews) {
             reported.put(lane, versions);
         }
         return isNews;
+    }
+
+    private static boolean isHeldBy(Lane lane, long writer) {
+        return !lane.ledger().isEvicted(writer) && lane.holders().stream().anyMatch(holder -> holder.id() == writer);
     }
 
     void forgetReports() {

@@ -159,7 +159,7 @@ public final class Upgrader {
     }
 
     public void onReport(WorkerMessage.Upgraded report) {
-        if (versions.onReport(report.lane(), report.versions())) {
+        if (versions.onReport(report)) {
             announce();
         }
     }

@@ -403,7 +403,7 @@ public final class LaneWorker implements AutoCloseable {
                 .filter(versions -> JobVersion.newestOf(versions).number()
                         > JobVersion.newestOf(recorded).number())
                 .max(Comparator.comparingInt(versions -> versions.getLast().number()))
-                .map(versions -> new WorkerMessage.Upgraded(id, versions))
+                .map(versions -> new WorkerMessage.Upgraded(id, versions, context.writer().id()))
                 .orElse(null);
     }
 

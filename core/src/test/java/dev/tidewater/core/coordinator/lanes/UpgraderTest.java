@@ -39,9 +39,24 @@ class UpgraderTest {
                 .containsExactlyInAnyOrder(before, new VersionSpan(2, timeMs + 7, Long.MAX_VALUE));
     }
 
-    private void report(LaneId lane, long fromMs) {
-        rig.leader().onMessage(new WorkerMessage.Upgraded(lane, List.of(version.notBefore(fromMs))));
+    /// Such as one from before a loss was accepted, whose lane may have lost the version's record.
+    @Test
+    void aWriterWithNoPartInALaneDoesNotSpeakForIt() {
+        List.of(0, 1, 2).forEach(lane -> report(new LaneId(0, lane), timeMs));
+
+        send(new LaneId(0, 3), timeMs, rig.writers.lastKey() + 100);
         rig.run(1_200);
+
+        assertThat(recordsIn(EXCHANGE)).isEmpty();
+    }
+
+    private void report(LaneId lane, long fromMs) {
+        rig.writers.keySet().forEach(writer -> send(lane, fromMs, writer));
+        rig.run(1_200);
+    }
+
+    private void send(LaneId lane, long fromMs, long writer) {
+        rig.leader().onMessage(new WorkerMessage.Upgraded(lane, List.of(version.notBefore(fromMs)), writer));
     }
 
     private List<Control> recordsIn(LaneId lane) {
