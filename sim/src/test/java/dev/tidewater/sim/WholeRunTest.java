@@ -62,6 +62,13 @@ class WholeRunTest {
         new WholeRun(WholeRun.FIRST_SEED + 15, List.of(Event.LOSS_SINCE_START), null).run();
     }
 
+    /// In the first run, all partitions go back to the job's creation, and in the second only a bridged one.
+    @ParameterizedTest
+    @CsvSource({"10144", "10085"})
+    void aResizedJobGoesBackToItsStart(long seed) {
+        new WholeRun(WholeRun.FIRST_SEED + seed, null).run();
+    }
+
     /// This seed has one lane and no faults.
     private static void runCalmly(Event... events) {
         new WholeRun(WholeRun.FIRST_SEED + 13, List.of(events), null).run();

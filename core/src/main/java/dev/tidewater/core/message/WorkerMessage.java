@@ -256,7 +256,10 @@ public sealed interface WorkerMessage {
     /// until a checkpoint shows the same.
     ///
     /// @param writer its id, or null from a release before 0.6.0
-    record Upgraded(LaneId lane, List<JobVersion> versions, @Nullable Long writer) implements WorkerMessage {}
+    record Upgraded(
+            LaneId lane,
+            List<JobVersion> versions,
+            @Nullable Long writer) implements WorkerMessage {}
 
     /// What the writer's machine takes the time to be. From the fifth format on, it goes to the leader every second,
     /// and at once with a new doubt.

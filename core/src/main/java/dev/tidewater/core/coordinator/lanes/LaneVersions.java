@@ -1,8 +1,8 @@
 package dev.tidewater.core.coordinator.lanes;
 
-import dev.tidewater.core.message.WorkerMessage;
 import static dev.tidewater.core.model.JobVersion.newestOf;
 
+import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;

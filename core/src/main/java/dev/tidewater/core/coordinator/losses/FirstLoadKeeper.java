@@ -10,7 +10,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/// Keeps the shared tables' [FirstLoads] in the logbook.
+/// Keeps the shared tables' [FirstLoads] in the logbook. A resized job keeps its former layout's, since it has the
+/// same table log.
 final class FirstLoadKeeper {
     private record Writing(Logbook.Loaded entry, CompletableFuture<?> written) {}
 
@@ -22,18 +23,22 @@ final class FirstLoadKeeper {
         this.context = context;
     }
 
-    void advance(Logbook logbook, boolean holdsStore) {
+    void advance(Lookout lookout) {
+        Logbook logbook = lookout.logbook();
+        Map<String, FirstLoad> inherited = lookout.lineage().firstLoads();
+        if (inherited == null) {
+            return;
+        }
         if (writing != null && writing.written().isDone()) {
             logbook.add(writing.entry());
             writing = null;
         }
         boolean isPossible = context.ledger().state().format() >= Formats.SIXTH;
-        Map<String, FirstLoad> stored = logbook.firstLoads();
-        Map<String, FirstLoad> made = loads.made();
-        loads.onStored(stored, isPossible);
-        if (writing == null && isPossible && holdsStore && !stored.entrySet().containsAll(made.entrySet())) {
-            Map<String, FirstLoad> all = new TreeMap<>(stored);
-            all.putAll(made);
+        Map<String, FirstLoad> all = new TreeMap<>(inherited);
+        all.putAll(logbook.firstLoads());
+        loads.onStored(Map.copyOf(all), isPossible);
+        all.putAll(loads.made());
+        if (writing == null && isPossible && lookout.holdsStore() && !all.equals(logbook.firstLoads())) {
             Logbook.Loaded entry =
                     new Logbook.Loaded(context.ledger().state().leader().term(), all);
             writing = new Writing(entry, context.logbook().write(entry));

@@ -66,6 +66,16 @@ record FormerLayout(
         });
     }
 
+    /// Its first state, if its own leader would go back there.
+    Optional<RestorePoint> start(Damage damage, Remains remains) {
+        if (points.isEmpty() || !logbook.descendsFrom(JobStart.idOf(layout))) {
+            return Optional.empty();
+        }
+        List<Footing> newest =
+                points.getFirst().footings().stream().flatMap(List::stream).toList();
+        return JobStart.ofFirstLayout(logbook, damage, points, newest, remains);
+    }
+
     int incarnation() {
         return layout.spec().incarnation();
     }

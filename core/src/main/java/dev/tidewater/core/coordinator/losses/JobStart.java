@@ -1,7 +1,10 @@
 package dev.tidewater.core.coordinator.losses;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.ledger.Footing;
+import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
@@ -19,7 +22,10 @@ import dev.tidewater.core.resize.Takeover;
 import dev.tidewater.core.state.CheckpointId;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -51,12 +57,18 @@ final class JobStart {
         return Optional.of(pointOf(layout, lanes, List.of()));
     }
 
+    /// The first state of a layout that no resize has made. It needs none of that layout's ledgers.
+    static Optional<RestorePoint> ofFirstLayout(
+            Logbook logbook, Damage damage, List<RestorePoint> points, Collection<Footing> presents, Remains remains) {
+        return ofRestored(logbook, damage, remains).or(() -> ofNew(damage, points, presents, remains));
+    }
+
     /// A new job's first state, which is empty and so holds no lost input. It serves only while some bin could still go
     /// back there. An older job may have trimmed input, which a partition that was emptied no longer shows.
     ///
     /// @param presents the lanes' footings, which may be newer than their ledgers'
-    static Optional<RestorePoint> ofNew(
-            Damage damage, List<Lane> lanes, List<RestorePoint> points, Collection<Footing> presents, Remains remains) {
+    private static Optional<RestorePoint> ofNew(
+            Damage damage, List<RestorePoint> points, Collection<Footing> presents, Remains remains) {
         Layout layout = damage.layout();
         boolean isYoung = points.isEmpty()
                 ? RestorePoints.hasOrigin(List.of(List.copyOf(presents)))
@@ -73,7 +85,7 @@ final class JobStart {
                         .allMatch(partition -> keepsItsStart(partition, damage, points, remains))) {
             return Optional.empty();
         }
-        return Optional.of(pointOf(layout, lanes, List.of()));
+        return Optional.of(pointOf(layout, List.of()));
     }
 
     /// Without a seal, any of a bridge's copies may have to be made again.
@@ -100,13 +112,13 @@ final class JobStart {
 
     /// A restored job's first state, under the landmarks of its savepoint. It is empty if the table log no longer
     /// begins with the savepoint's rows.
-    static Optional<RestorePoint> ofRestored(Logbook logbook, Damage damage, List<Lane> lanes, Remains remains) {
+    private static Optional<RestorePoint> ofRestored(Logbook logbook, Damage damage, Remains remains) {
         Layout layout = damage.layout();
         Logbook.Restored start = logbook.restored();
         if (start == null || !layout.tableLogs().stream().allMatch(log -> beginsWith(log, start.rows(), remains))) {
             return Optional.empty();
         }
-        return Optional.of(pointOf(layout, lanes, start.landmarks()));
+        return Optional.of(pointOf(layout, start.landmarks()));
     }
 
     private static boolean beginsWith(Partition log, List<Integer> rows, Remains remains) {
@@ -150,29 +162,41 @@ final class JobStart {
                 });
     }
 
+    private static RestorePoint pointOf(Layout layout, List<Sighting> landmarks) {
+        return pointOf(layout, id -> new LaneLedger(layout, id), landmarks);
+    }
+
     private static RestorePoint pointOf(Layout layout, List<Lane> lanes, List<Sighting> landmarks) {
-        List<Seal.End> ends = lanes.stream()
-                .flatMap(lane -> Stream.concat(
-                        Stream.of(inputEndOf(layout, lane)),
-                        layout.stage(lane.id().stage()).sinks(lane.id().index()).stream()
+        Map<LaneId, LaneLedger> ledgers = lanes.stream().collect(Collectors.toMap(Lane::id, Lane::ledger));
+        return pointOf(layout, id -> requireNonNull(ledgers.get(id)), landmarks);
+    }
+
+    private static RestorePoint pointOf(Layout layout, Function<LaneId, LaneLedger> ledgers, List<Sighting> landmarks) {
+        List<Seal.End> ends = layout.lanes().stream()
+                .flatMap(id -> Stream.concat(
+                        Stream.of(inputEndOf(layout, id, ledgers.apply(id))),
+                        layout.stage(id.stage()).sinks(id.index()).stream()
                                 .map(sink -> new Seal.End(sink, layout.spec().startOffset(sink)))))
                 .distinct()
                 .toList();
-        Seal seal = new Seal(idOf(layout), Outcome.JOBS_START, 0, ends, landmarks);
-        return new RestorePoint(
-                seal, RestorePoints.byStage(layout, lanes, lane -> lane.ledger().firstFooting()), null);
+        List<List<Footing>> footings = layout.stages().stream()
+                .map(stage -> IntStream.range(0, stage.lanes())
+                        .mapToObj(index ->
+                                ledgers.apply(new LaneId(stage.index(), index)).firstFooting())
+                        .toList())
+                .toList();
+        return new RestorePoint(new Seal(idOf(layout), Outcome.JOBS_START, 0, ends, landmarks), footings, null);
     }
 
     /// Where the records begin that this layout has derived, and that it can therefore make again.
-    private static Seal.End inputEndOf(Layout layout, Lane lane) {
-        LaneId id = lane.id();
+    private static Seal.End inputEndOf(Layout layout, LaneId id, LaneLedger ledger) {
         Stage stage = layout.stage(id.stage());
         Partition input = stage.partition(id.index());
-        Takeover takeover = lane.ledger().takeover();
+        Takeover takeover = ledger.takeover();
         if (takeover == null || stage.kind() != Stage.Kind.SOURCE) {
             return new Seal.End(input, layout.spec().startOffset(input));
         }
-        return new Seal.End(input, lane.ledger().splice().former().equals(id) ? takeover.endFor(id) : 0);
+        return new Seal.End(input, ledger.splice().former().equals(id) ? takeover.endFor(id) : 0);
     }
 
     private static boolean followsFromInput(Footing present) {

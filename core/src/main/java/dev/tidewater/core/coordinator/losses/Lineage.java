@@ -15,6 +15,7 @@ import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.resize.Predecessor;
 import dev.tidewater.core.resize.Resizing;
 import dev.tidewater.core.resize.Sizes;
+import dev.tidewater.core.table.FirstLoad;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +40,7 @@ final class Lineage {
     private final List<CompletableFuture<?>> deleting = new ArrayList<>();
     private final Every reviews = new Every(1_000);
     private @Nullable List<OutputCount> inheritedCounts;
+    private @Nullable Map<String, FirstLoad> inheritedLoads;
     private @Nullable Predecessor unread;
     private @Nullable CompletableFuture<List<Logbook.Entry>> reading;
     private long readMs;
@@ -48,6 +50,7 @@ final class Lineage {
         this.logbook = logbook;
         this.unread = Resizing.predecessorIn(context.layout().spec());
         this.inheritedCounts = unread == null || unread.rollback() == 0 ? List.of() : null;
+        this.inheritedLoads = unread == null ? Map.of() : null;
         context.points().setFormerNeeds(unread == null ? FormerNeeds.NONE : null);
     }
 
@@ -66,6 +69,9 @@ final class Lineage {
                 .orElse(null);
         reading = null;
         unread = null;
+        if (inheritedLoads == null) {
+            inheritedLoads = former == null ? Map.of() : former.logbook().firstLoads();
+        }
         if (former != null) {
             if (formers.isEmpty()) {
                 inheritedCounts = requireNonNull(former.stop().estate()).counts();
@@ -191,12 +197,13 @@ final class Lineage {
 
     private @Nullable PointBasis basisIn(FormerLayout former, Damage damage, Remains remains) {
         remains.findFilesIn(context.logbook().ofLayout(former.incarnation()), former.points());
+        Damage there = new Damage(former.layout(), damage.losses(), true, damage.stopMs());
         try {
             return PointBasis.choose(
-                    former.points().stream()
+                    Stream.concat(former.points().stream(), former.start(there, remains).stream())
                             .filter(point -> LeapBasis.precedesLeaps(point, damage))
                             .toList(),
-                    new Damage(former.layout(), damage.losses(), true, damage.stopMs()),
+                    there,
                     remains);
         } catch (CompletionException e) {
             if (e.getCause() != null) {
@@ -213,6 +220,12 @@ final class Lineage {
                 ? null
                 : Stream.concat(inheritedCounts.stream(), logbook.undoneCounts().stream())
                         .toList();
+    }
+
+    /// The first loads that the layout before this one has stored, or null while the store has not given them.
+    @Nullable
+    Map<String, FirstLoad> firstLoads() {
+        return inheritedLoads;
     }
 
     void close() {

@@ -102,7 +102,7 @@ public final class Losses {
         }
         if (lookout != null) {
             lookout.onCompactedTo(compactedToMs);
-            keeper.advance(lookout.logbook(), lookout.holdsStore());
+            keeper.advance(lookout);
             for (WorkerMessage.Witnessed loss :
                     context.board().losses.take(lookout.logbook().acceptances())) {
                 lookout.onLoss(loss.lost(), loss.acceptances());

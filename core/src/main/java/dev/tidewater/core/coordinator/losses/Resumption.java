@@ -95,8 +95,7 @@ final class Resumption {
         List<RestorePoint> usable = Stream.concat(
                         lookout.points().candidatesAfter(damage.losses()).stream(),
                         JobStart.ofResized(damage, lookout.lanes())
-                                .or(() -> JobStart.ofRestored(logbook, damage, lookout.lanes(), remains))
-                                .or(() -> JobStart.ofNew(damage, lookout.lanes(), points, presents.values(), remains))
+                                .or(() -> JobStart.ofFirstLayout(logbook, damage, points, presents.values(), remains))
                                 .filter(start -> logbook.descendsFrom(start.id()))
                                 .stream())
                 .filter(each -> lookout.points().hasFirstSeal(each)

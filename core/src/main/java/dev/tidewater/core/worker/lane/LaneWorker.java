@@ -403,7 +403,8 @@ public final class LaneWorker implements AutoCloseable {
                 .filter(versions -> JobVersion.newestOf(versions).number()
                         > JobVersion.newestOf(recorded).number())
                 .max(Comparator.comparingInt(versions -> versions.getLast().number()))
-                .map(versions -> new WorkerMessage.Upgraded(id, versions, context.writer().id()))
+                .map(versions -> new WorkerMessage.Upgraded(
+                        id, versions, context.writer().id()))
                 .orElse(null);
     }
 
