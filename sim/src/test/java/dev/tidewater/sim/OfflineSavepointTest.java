@@ -54,6 +54,21 @@ class OfflineSavepointTest {
         }
     }
 
+    /// A running writer halts such a lane at its next heartbeat.
+    @Test
+    void aLongReplayGoesOnAlthoughTheSourceHasGainedPartitions() throws IOException {
+        try (Shop shop = joining()) {
+            send(shop, "first");
+            var in = Shop.first(shop.kafka(), "in");
+
+            assertThat(shop.offline.save(() -> {
+                        shop.kafka().brokers().addPartitions("in", 2, 0);
+                        var _ = shop.kafka().network().slow((from, _) -> in.equals(from), () -> 400 * Scheduler.MS);
+                    }))
+                    .isPresent();
+        }
+    }
+
     @Test
     void anEventForWhichNoTableIsSettledIsUnanswered() throws IOException {
         try (Shop shop = joining()) {

@@ -6,6 +6,7 @@ import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.Stage;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +19,13 @@ public final class SandboxLog implements Log {
     }
 
     private final Log real;
+    private final Stage stage;
     private final Partition ledger;
     private final Log own;
 
-    public SandboxLog(Log real, Partition ledger, Listener listener) {
+    public SandboxLog(Log real, Stage stage, Partition ledger, Listener listener) {
         this.real = real;
+        this.stage = stage;
         this.ledger = ledger;
         this.own = new HeapLog(() -> 0, (partition, record) -> {
             if (!partition.equals(ledger)) {
@@ -47,9 +50,10 @@ public final class SandboxLog implements Log {
         return own.appender(partition);
     }
 
+    /// It hides the partitions that the lane's topic has gained, for which a writer would halt the lane.
     @Override
     public int partitions(String topic) {
-        return real.partitions(topic);
+        return topic.equals(stage.topic()) ? stage.partitions() : real.partitions(topic);
     }
 
     @Override

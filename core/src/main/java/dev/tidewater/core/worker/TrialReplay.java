@@ -64,7 +64,7 @@ public final class TrialReplay implements AutoCloseable {
         this.state = state;
         endId = new CheckpointId(log.producerId(), 1);
         sent = new SentOutput(log, stage, lane, ledger);
-        Log sandbox = new SandboxLog(log, layout.ledger(lane), sent::compare);
+        Log sandbox = new SandboxLog(log, stage, layout.ledger(lane), sent::compare);
         Writer writer = new Writer(log.producerId(), "trial", 0);
         long term = LedgerRecord.NO_TERM;
         Stream.of(
