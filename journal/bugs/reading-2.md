@@ -7,6 +7,7 @@
   If the rows come out otherwise, the table lacks changes, and is loaded anew or waits for consent as after any other gap.
 - **Not chosen.** The ends at the job's creation would leave out what is sent before its first run. A time in place of offsets would go by the producers' clocks. The rows themselves can take 32 MiB, and would not bring back compacted changes.
 - **Cost.** One small file, and one write to the store before a job's first table version.
-- **What is left.** A job that first ran under 0.5.0 has no such file, and still loads the newest rows after this loss. A leader could make the file from the table log's first update, which we have not tried. `SharedTablesTest.theSameHoldsForAJobThatFirstRanUnderAnEarlierRelease` is expected to fail.
+- **Second fix.** A job that first ran under 0.5.0 had no such file. Its leader now makes one from the table log's first update (`FirstUpdate`).
+  If the log is lost before that, or had been trimmed, nothing says where the load ended. The table's readers then wait for `accept-gap`, as do those of a restored job whose log is empty.
 - **On a real cluster,** with the table log's files removed from the broker, the replay gave a wrong row before the fix and the right ones after it.
-- **Test.** `SharedTablesTest.changesKeepTheirTimesAfterTheWholeLogWasLost`, `WholeRunTest.inputFindsTheRowsOfItsTimeAfterTheTableLogWasEmptied`, and two cases in `TableFeedTest`.
+- **Test.** `SharedTablesTest.changesKeepTheirTimesAfterTheWholeLogWasLost` and the two cases after it, `WholeRunTest.inputFindsTheRowsOfItsTimeAfterTheTableLogWasEmptied`, and two cases in `TableFeedTest`.

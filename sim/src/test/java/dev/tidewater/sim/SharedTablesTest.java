@@ -11,11 +11,10 @@ import dev.tidewater.sim.cluster.Janitor;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.log.Stored;
-import dev.tidewater.testing.KnownBug;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -134,34 +133,63 @@ class SharedTablesTest {
 
     @Test
     void changesKeepTheirTimesAfterTheWholeLogWasLost() {
-        loseWholeLog(_ -> true);
+        try (TableScene scene = new TableScene(USUAL)) {
+            scene.sendFor(20);
+            loseWholeLog(scene);
+
+            scene.assertRight();
+        }
+    }
+
+    @Test
+    void theSameHoldsForAJobThatFirstRanUnderAnEarlierRelease() {
+        try (TableScene scene = new TableScene(USUAL)) {
+            scene.sendFor(20);
+            stopAsOfEarlierRelease(scene);
+            scene.cluster.nodes().forEach(Node::start);
+            scene.sendFor(15);
+            loseWholeLog(scene);
+
+            scene.assertRight();
+        }
+    }
+
+    @Test
+    void itsReadersWaitForConsentIfTheLossCameBeforeTheUpgrade() {
+        try (TableScene scene = new TableScene(USUAL)) {
+            scene.sendFor(20);
+            stopAsOfEarlierRelease(scene);
+            List<Long> before = scene.totals();
+            loseWholeLog(scene);
+
+            assertThat(scene.totals()).isEqualTo(before);
+            assertThat(scene.problems()).anyMatch(problem -> problem.contains("accept-gap prices"));
+
+            long acceptedMs = scene.world.scheduler().wallMs();
+            assertThat(scene.leader().gaps().accept("prices")).isNotEmpty();
+            scene.sendFor(20);
+            scene.assertRightFrom(acceptedMs + 10_000);
+        }
     }
 
     /// Release 0.5.0 stored no first load.
-    @Test
-    @KnownBug(id = "reading-2", failsWith = "[at 18")
-    void theSameHoldsForAJobThatFirstRanUnderAnEarlierRelease() {
-        loseWholeLog(entry -> !(entry instanceof Logbook.Loaded));
+    private static void stopAsOfEarlierRelease(TableScene scene) {
+        scene.cluster.nodes().forEach(Node::kill);
+        scene.world
+                .logbook()
+                .putBack(scene.world.logbook().entries().stream()
+                        .filter(entry -> !(entry instanceof Logbook.Loaded))
+                        .toList());
     }
 
-    private static void loseWholeLog(Predicate<Logbook.Entry> isStored) {
-        try (TableScene scene = new TableScene(USUAL)) {
-            scene.sendFor(20);
-            scene.cluster.nodes().forEach(Node::kill);
-            scene.world.brokers().goBack(scene.tableLog, 0);
-            scene.world
-                    .logbook()
-                    .putBack(scene.world.logbook().entries().stream()
-                            .filter(isStored)
-                            .toList());
-            scene.cluster.nodes().forEach(Node::start);
-            scene.sendFor(15);
-            var accepted = scene.leader().acceptLosses(Recovery.GO_BACK);
-            scene.sendFor(30);
-
-            assertThat(accepted).isCompleted();
-            scene.assertRight();
-        }
+    private static void loseWholeLog(TableScene scene) {
+        scene.cluster.nodes().forEach(Node::kill);
+        scene.world.brokers().goBack(scene.tableLog, 0);
+        scene.cluster.nodes().forEach(Node::start);
+        scene.sendFor(15);
+        var accepted = scene.leader().acceptLosses(Recovery.GO_BACK);
+        scene.sendFor(30);
+        assertThat(accepted).isCompleted();
     }
 
     private static void loseTwentySeconds(TableScene scene, boolean isTopicLostToo) {

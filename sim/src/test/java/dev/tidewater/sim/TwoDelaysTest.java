@@ -107,19 +107,40 @@ class TwoDelaysTest {
                 .containsExactly("second null");
     }
 
-    /// Other rows change by so many mebibytes. Then a value is written that lasts for four seconds.
-    private List<String> answersBehind(int mebibytes) {
+    @Test
+    void soDoesOneThatFollowsALoadAnew() {
+        Cluster cluster = begin();
+        topic("slow").produce(new Stored.Payload("lost".getBytes(UTF_8), new byte[1], Map.of()));
+        world.scheduler().runFor(5 * SECOND);
+        world.brokers().goBack(topic("slow"), 1);
+        world.scheduler().runFor(5 * SECOND);
+
+        assertThat(answersAmidBriefValue(cluster)).containsExactly("second null");
+    }
+
+    private Cluster begin() {
         world = worldOf(new Dice(1));
         write("slow", "first");
         var _ = topic("quick");
         Cluster cluster = new Cluster(world);
         world.scheduler().runFor(15 * SECOND);
+        return cluster;
+    }
+
+    /// Other rows change by so many mebibytes.
+    private List<String> answersBehind(int mebibytes) {
+        Cluster cluster = begin();
         for (int row = 0; row < mebibytes; row++) {
             byte[] large = (row + "x".repeat(1 << 20)).getBytes(UTF_8);
             topic("slow").produce(new Stored.Payload(("other" + row % 4).getBytes(UTF_8), large, Map.of()));
             world.scheduler().runFor(300 * MS);
         }
         world.scheduler().runFor(2 * SECOND);
+        return answersAmidBriefValue(cluster);
+    }
+
+    /// Writes a value that lasts for four seconds, and looks it up then.
+    private List<String> answersAmidBriefValue(Cluster cluster) {
         long dueMs = dueAt(write("slow", "second"), LONG_MS);
         world.scheduler().runFor(4 * SECOND);
         write("slow", "third");

@@ -65,6 +65,10 @@ public final class DeclaredTable<K, V> extends ComputedView<Map<K, V>> implement
         return hasJsonKeys ? JsonKeys.plain(key) : key;
     }
 
+    public long delayMs() {
+        return delayMs;
+    }
+
     /// When a change with this timestamp takes effect, unless it comes late.
     public long effectiveMs(long stampMs) {
         return Math.ceilDiv(stampMs + delayMs, STEP_MS) * STEP_MS;

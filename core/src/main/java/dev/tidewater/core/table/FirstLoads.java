@@ -9,6 +9,7 @@ public final class FirstLoads {
     private volatile @Nullable Map<String, FirstLoad> stored;
     private volatile Map<String, FirstLoad> made = Map.of();
     private volatile boolean canBeStored = true;
+    private volatile boolean hasHadLog;
 
     /// Hears what the store holds.
     ///
@@ -16,6 +17,16 @@ public final class FirstLoads {
     public void onStored(Map<String, FirstLoad> durable, boolean isPossible) {
         canBeStored = isPossible;
         stored = durable;
+    }
+
+    /// Hears that the table log has held records, which has to come before [#onStored].
+    public void onLogSeen() {
+        hasHadLog = true;
+    }
+
+    /// Whether an empty table log has been lost, and is not just new.
+    public boolean hasHadLog() {
+        return hasHadLog;
     }
 
     /// Those that the leader is to store, unless it has.

@@ -5,7 +5,6 @@ import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.SetBack;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -81,11 +80,7 @@ public final class OfflineTables {
             }
         });
         TableState cut = first.cutAt(Math.min(times.earliestMs, first.untilMs()));
-        long settledMs = fold.state().untilMs();
-        List<Prospect> ahead = fold.state().rows().keySet().stream()
-                .flatMap(topic -> prospects.from(topic, settledMs).stream())
-                .filter(each -> !each.changes().isEmpty())
-                .sorted(Comparator.comparingLong(Prospect::atMs))
+        List<Prospect> ahead = prospects.after(fold.state()).stream()
                 .map(each -> new Prospect(each.topic(), Math.min(each.atMs(), lastMs), each.changes(), each.progress()))
                 .toList();
         return new SavedTables(

@@ -39,6 +39,9 @@ final class Outlook implements AutoCloseable {
 
     private @Nullable TableProgress drafted;
 
+    /// The rows before the feed's draft.
+    private Rows draftedRows;
+
     /// @param recorded the table's prospects in the log that adds up to `state`
     /// @param isAllFromTopic false if the table may have rows that this topic never held
     Outlook(
@@ -57,6 +60,7 @@ final class Outlook implements AutoCloseable {
             writtenMs = prospect.atMs();
             draftMs = (Math.floorDiv(writtenMs, DeclaredTable.STEP_MS) + 1) * DeclaredTable.STEP_MS;
         }
+        draftedRows = rows;
         TableState last = drafted == null
                 ? state
                 : new TableState(draftMs, Map.of(table.topic(), rows), Map.of(table.topic(), drafted));
@@ -74,12 +78,15 @@ final class Outlook implements AutoCloseable {
         settledMs = untilMs;
         draftMs = Math.max(draftMs, untilMs);
         boolean worked = feed.advance(draftMs, presentMs, spreadMs);
-        long completeMs = readsAhead && !feed.isAnew() && bytes < MOST_BYTES ? feed.completeBeforeMs() : 0;
+        boolean isNextWhole = feed.isAnew() && draftMs <= untilMs;
+        long completeMs = readsAhead && !isNextWhole && bytes < MOST_BYTES ? feed.completeBeforeMs() : 0;
         if (completeMs <= draftMs) {
             return worked;
         }
-        if (!feed.progress().equals(drafted)) {
-            add(new Prospect(feed.topic(), draftMs, feed.takeDraft().changes(), feed.progress()));
+        if (feed.isAnew() || !feed.progress().equals(drafted)) {
+            List<Row> changes = feed.takeChangesFrom(draftedRows);
+            draftedRows = draftedRows.with(changes);
+            add(new Prospect(feed.topic(), draftMs, changes, feed.progress()));
         }
         draftMs = completeMs;
         return true;
@@ -100,6 +107,7 @@ final class Outlook implements AutoCloseable {
             boolean isAnew = feed.isAnew();
             TableDraft draft = feed.takeDraft();
             drafted = feed.progress();
+            draftedRows = draft.rows();
             return new Version(draft.rows(), draft.changes(), drafted, isAnew);
         }
         Rows rows = before.rows().getOrDefault(feed.topic(), Rows.NONE);

@@ -1,13 +1,14 @@
 package dev.tidewater.core.table;
 
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/// Gathers the [Prospect]s that the table log holds, for the next leader. Nobody else heeds them, since each is written
-/// again as a plain change when its time comes.
+/// Gathers the [Prospect]s that the table log holds, for the next leader and for savepoints. No writer heeds them, since
+/// each is written again as a plain change when its time comes.
 final class Prospects {
     private final int setBacks;
     private final Map<String, Deque<Prospect>> byTopic = new HashMap<>();
@@ -38,10 +39,21 @@ final class Prospects {
         return byTopic.computeIfAbsent(topic, _ -> new ArrayDeque<>());
     }
 
-    /// Those of a table, in order, unless the log has passed them.
+    /// Those of all tables of the state that the updates so far add up to, in the order of their times.
+    List<Prospect> after(TableState state) {
+        return state.rows().keySet().stream()
+                .flatMap(topic -> from(topic, state.untilMs()).stream())
+                .filter(each -> !each.changes().isEmpty())
+                .sorted(Comparator.comparingLong(Prospect::atMs))
+                .toList();
+    }
+
+    /// Those of a table, in order, unless the log has passed them. Each needs a version of its own, which those that
+    /// an offline savepoint has brought back from a leap to one time cannot have.
     List<Prospect> from(String topic, long settledMs) {
         Deque<Prospect> waiting = of(topic);
-        if (!waiting.isEmpty() && waiting.element().atMs() < settledMs) {
+        if (waiting.stream().mapToLong(Prospect::atMs).filter(atMs -> atMs >= settledMs).distinct().count()
+                < waiting.size()) {
             waiting.clear();
         }
         return List.copyOf(waiting);

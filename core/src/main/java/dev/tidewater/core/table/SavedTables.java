@@ -15,8 +15,8 @@ import java.util.stream.Collectors;
 
 /// The shared tables in a savepoint.
 ///
-/// @param first a whole update, with the rows that its earliest lane goes on with. In an offline savepoint, its
-///     prospects are the changes that follow all others.
+/// @param first a whole update, with the rows that its earliest lane goes on with. Its prospects are the changes
+///     that follow all others.
 /// @param later the changes that lanes have yet to meet, each with its time. Only an offline savepoint has any.
 public record SavedTables(TableUpdate first, List<TableUpdate> later) {
     public static SavedTables decode(Slice file) {
@@ -36,9 +36,17 @@ public record SavedTables(TableUpdate first, List<TableUpdate> later) {
         return out.toArray();
     }
 
-    /// The same without the later changes, which then have to be read again.
+    /// The same without the later changes and the prospects that build on them, which then have to be read again.
     public SavedTables withoutLater() {
-        return new SavedTables(first, List.of());
+        Set<String> changed = changedLater();
+        return new SavedTables(first, List.of()).keepingProspectsOf(topic -> !changed.contains(topic));
+    }
+
+    /// The same with only some tables' prospects.
+    public SavedTables keepingProspectsOf(Predicate<String> topics) {
+        List<Prospect> kept =
+                first.prospects().stream().filter(each -> topics.test(each.topic())).toList();
+        return new SavedTables(first.with(kept), later);
     }
 
     /// The same with the prospects of some tables among the later changes, since nobody can read those again.
@@ -56,7 +64,7 @@ public record SavedTables(TableUpdate first, List<TableUpdate> later) {
                         TableUpdate.Made.TIMELESS, next.atMs(), false, state, Map.of(next.topic(), next.changes())));
             }
         }
-        return new SavedTables(first, all);
+        return new SavedTables(first, all).keepingProspectsOf(topics.negate());
     }
 
     /// When the last of the later changes takes effect, or 0.
@@ -81,7 +89,8 @@ public record SavedTables(TableUpdate first, List<TableUpdate> later) {
         return state;
     }
 
-    /// The updates that begin a restored job's table log. They settle no more time than their changes need.
+    /// The updates that begin a restored job's table log. They settle no more time than their changes need, and
+    /// leave the prospects to its first leader.
     ///
     /// @param openMs the first time that is to stay open if no change has a later one
     /// @param adapted gives a saved state as the restored job is to have it
@@ -97,7 +106,14 @@ public record SavedTables(TableUpdate first, List<TableUpdate> later) {
             state = next.applyTo(state);
         }
         long untilMs = later.isEmpty() ? Math.min(state.untilMs(), openMs) : fromMs;
-        updates.add(pending.leadingTo(fromMs, adapted.apply(state).cutAt(untilMs)));
+        TableState last = adapted.apply(state).cutAt(untilMs);
+        updates.add(pending.leadingTo(fromMs, last));
+        List<Prospect> ahead = first.prospects();
+        if (!ahead.isEmpty()) {
+            // A whole update replaces the prospects that an earlier attempt at the restore has written.
+            updates.add(
+                    TableUpdate.whole(TableUpdate.Made.TIMELESS, untilMs, last).with(ahead));
+        }
         return updates;
     }
 }

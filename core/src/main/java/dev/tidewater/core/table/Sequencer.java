@@ -37,6 +37,7 @@ public final class Sequencer {
     private final List<Outlook> outlooks = new ArrayList<>();
     private Prospects prospects = new Prospects(0);
     private @Nullable TableLogReader reader;
+    private @Nullable FirstUpdate firstUpdate;
     private List<SetBack> setBacks = List.of();
 
     /// What the feeds' drafts build on.
@@ -63,6 +64,10 @@ public final class Sequencer {
         if (reader != null && (mandate == null || !mandate.setBacks().equals(setBacks))) {
             reader.close();
             reader = null;
+            if (firstUpdate != null) {
+                firstUpdate.close();
+                firstUpdate = null;
+            }
             closeFeeds();
             board.sequencersProblems = List.of();
             board.lacks = Map.of();
@@ -95,6 +100,9 @@ public final class Sequencer {
         if (tableLog.atEnd() && tableLog.position() >= expectedEnd && appender.acknowledged() == appender.appended()) {
             worked |= extend(tableLog, presentMs, mandate.spreadMs(), mandate.firstLoads());
         }
+        if (hasAllTables(basis)) {
+            recallFirstLoads(mandate.firstLoads());
+        }
         if (clock.nowMs() >= nextProbeMs) {
             nextProbeMs = clock.nowMs() + PROBE_MS;
             feeds().forEach(feed -> feed.probe(presentMs));
@@ -102,6 +110,17 @@ public final class Sequencer {
             board.sequencersProblems = problems(tableLog.fold().state(), presentMs);
         }
         return worked;
+    }
+
+    private void recallFirstLoads(FirstLoads firstLoads) {
+        Map<String, FirstLoad> stored = firstLoads.stored();
+        if (stored != null && stored.isEmpty()) {
+            firstUpdate = firstUpdate != null ? firstUpdate : new FirstUpdate(log, layout.tableLog());
+            Map<String, FirstLoad> found = firstUpdate.advance();
+            if (!found.isEmpty()) {
+                var _ = firstLoads.submit(found);
+            }
+        }
     }
 
     /// A consent counts only for the very lack that it names.
@@ -128,8 +147,14 @@ public final class Sequencer {
             basis = state;
             layout.graph().tables().forEach(table -> outlooks.add(outlookOf(table)));
             if (stored != null) {
-                feeds().forEach(feed ->
-                        Optional.ofNullable(stored.get(feed.topic())).ifPresent(feed::beginWith));
+                for (TableFeed feed : feeds()) {
+                    FirstLoad earlier = stored.get(feed.topic());
+                    if (earlier != null) {
+                        feed.beginWith(earlier);
+                    } else if (state.equals(TableState.NONE) && firstLoads.hasHadLog()) {
+                        feed.onFirstLoadUnknown();
+                    }
+                }
             }
         }
         boolean worked = false;

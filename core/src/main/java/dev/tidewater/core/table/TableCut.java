@@ -8,16 +8,23 @@ import java.util.List;
 public final class TableCut {
     private final long timeMs;
     private final TableFold fold;
+    private final Prospects prospects;
 
     /// Takes the times to which the job has been set back, in order.
     public TableCut(long timeMs, List<SetBack> setBacks) {
         this.timeMs = timeMs;
         this.fold = new TableFold(setBacks);
+        this.prospects = new Prospects(setBacks.size());
     }
 
     /// Takes the log's next record.
     public boolean needsMoreAfter(long offset, Slice value) {
-        return !fold.accept(offset, value) || !isSettled();
+        TableUpdate update = fold.take(offset, value);
+        if (update == null) {
+            return true;
+        }
+        prospects.onUpdate(update);
+        return !isSettled();
     }
 
     /// Whether the log has reached the time.
@@ -25,11 +32,11 @@ public final class TableCut {
         return fold.state().untilMs() >= timeMs;
     }
 
-    /// The tables at that time, or as far as they are settled.
+    /// The tables at that time, or as far as they are settled, with the changes that had been read ahead.
     public TableUpdate whole() {
         return TableUpdate.whole(
                 TableUpdate.Made.TIMELESS,
                 0,
-                fold.state().cutAt(Math.min(timeMs, fold.state().untilMs())));
+                fold.state().cutAt(Math.min(timeMs, fold.state().untilMs()))).with(prospects.after(fold.state()));
     }
 }

@@ -113,6 +113,15 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
         }
     }
 
+    /// Has a table that has no version wait for consent, since nothing says where its first load had ended.
+    void onFirstLoadUnknown() {
+        if (isFirst) {
+            lack = new Lack(
+                    "the table log was lost, and with it the rows that the job began with, so earlier input would get the newest rows",
+                    false);
+        }
+    }
+
     /// Empty once the table has a version.
     Optional<FirstLoad> firstLoad() {
         return Optional.ofNullable(firstLoad);
@@ -439,6 +448,21 @@ final class TableFeed implements OutsideReader.Guide, AutoCloseable {
         isFirst = false;
         firstLoad = null;
         return taken;
+    }
+
+    /// The same as changes to the table's last rows, even if it has been loaded anew.
+    List<Row> takeChangesFrom(Rows last) {
+        if (isAnew) {
+            Rows loaded = draft.rows();
+            draft = new TableDraft(last, Long.MAX_VALUE, false);
+            for (Row row : last.all()) {
+                var _ = draft.put(row.key(), null);
+            }
+            for (Row row : loaded.all()) {
+                var _ = draft.put(row.key(), row.value());
+            }
+        }
+        return takeDraft().changes();
     }
 
     /// Closes all of its readers.

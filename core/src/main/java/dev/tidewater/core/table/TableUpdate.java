@@ -104,13 +104,13 @@ public final class TableUpdate {
         return body.length() - at;
     }
 
-    /// The same with prospects, for one that has none.
+    /// The same with these prospects in place of its own.
     TableUpdate with(List<Prospect> prospects) {
-        if (prospects.isEmpty()) {
+        if (prospects.isEmpty() && head.ahead.isEmpty()) {
             return this;
         }
         ByteWriter longer = new ByteWriter();
-        body.copyTo(longer);
+        new ByteReader().reset(body).getBytes(head.tablesBytes(), new Slice()).copyTo(longer);
         List<Ahead> ahead = new ArrayList<>();
         for (Prospect each : prospects) {
             ahead.add(new Ahead(each.topic(), each.atMs(), write(each.changes(), longer), each.progress()));

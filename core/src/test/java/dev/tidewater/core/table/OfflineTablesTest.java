@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,13 +76,70 @@ class OfflineTablesTest {
 
     @Test
     void changesThatWereReadAheadAreKeptForATopicThatIsNotReadAgain() {
+        readAhead();
+
+        assertThat(restored(new OfflineTables.Times(35_000, 35_000, 36_000, PRESENT_MS), 1))
+                .isEqualTo(Map.of(0L, 3, 40_000L, 4, 70_000L, 7));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void onTheSameTopicTheyWaitForTheFirstLeaderAndSettleNoTime(int attempts) {
+        readAhead();
+        List<TableUpdate> updates = saved(new OfflineTables.Times(35_000, 35_000, 36_000, PRESENT_MS))
+                .withProspectsOf(_ -> false)
+                .restored(34_999, same -> same);
+
+        TableFold fold = new TableFold(List.of());
+        Prospects prospects = new Prospects(0);
+        long end = 0;
+        for (int attempt = 0; attempt < attempts; attempt++) {
+            for (TableUpdate update : updates) {
+                Optional.ofNullable(fold.take(end, Slice.of(update.recordsAt(end).getFirst())))
+                        .ifPresent(prospects::onUpdate);
+                end++;
+            }
+        }
+
+        assertThat(fold.state().untilMs()).isEqualTo(40_000);
+        assertThat(versionOf(fold.state())).isEqualTo(4);
+        assertThat(prospects.from("t", 40_000)).singleElement().satisfies(ahead -> {
+            assertThat(ahead.atMs()).isEqualTo(70_000);
+            assertThat(ahead.changes().getFirst().value()).hasSize(7);
+            assertThat(ahead.progress().places().getFirst().offset()).isEqualTo(9);
+        });
+    }
+
+    @Test
+    void theyAreDroppedWithTheChangesThatTheyBuildOn() {
+        readAhead();
+
+        assertThat(saved(new OfflineTables.Times(35_000, 35_000, 36_000, PRESENT_MS))
+                        .withoutLater()
+                        .restored(34_999, same -> same))
+                .flatMap(TableUpdate::prospects)
+                .isEmpty();
+    }
+
+    @Test
+    void aSavepointOfARunningJobKeepsThemToo() {
+        readAhead();
+        TableCut cut = new TableCut(41_500, List.of());
+        for (int offset = 0; offset < log.size(); offset++) {
+            assertThat(cut.needsMoreAfter(offset, Slice.of(log.get(offset)))).isEqualTo(offset < log.size() - 1);
+        }
+
+        assertThat(new SavedTables(cut.whole(), List.of()).restored(41_499, same -> same))
+                .flatMap(TableUpdate::prospects)
+                .map(Prospect::atMs)
+                .containsExactly(70_000L);
+    }
+
+    private void readAhead() {
         TableProgress progress = new TableProgress(List.of(new TableProgress.Place(9, null)), null);
         log.addAll(TableUpdate.of(new TableUpdate.Made(36_000, 0), 41_000, false, state.cutAt(42_000), Map.of())
                 .with(List.of(new Prospect("t", 70_000, List.of(new Row(new byte[] {1}, new byte[7])), progress)))
                 .recordsAt(log.size()));
-
-        assertThat(restored(new OfflineTables.Times(35_000, 35_000, 36_000, PRESENT_MS), 1))
-                .isEqualTo(Map.of(0L, 3, 40_000L, 4, 70_000L, 7));
     }
 
     private void leapBy(long leapMs) {
@@ -115,15 +173,19 @@ class OfflineTablesTest {
                 .length;
     }
 
-    /// The versions in a restored job's table log, by the times from which they count.
-    private Map<Long, Integer> restored(OfflineTables.Times times, int attempts) {
+    private SavedTables saved(OfflineTables.Times times) {
         byte[] file = OfflineTables.find(times, List.of(), visitor -> {
                     for (int offset = 0; offset < log.size(); offset++) {
                         visitor.accept(Slice.of(log.get(offset)), offset);
                     }
                 })
                 .encode();
-        List<TableUpdate> updates = SavedTables.decode(Slice.of(file))
+        return SavedTables.decode(Slice.of(file));
+    }
+
+    /// The versions in a restored job's table log, by the times from which they count.
+    private Map<Long, Integer> restored(OfflineTables.Times times, int attempts) {
+        List<TableUpdate> updates = saved(times)
                 .withProspectsOf(_ -> true)
                 .restored(times.earliestMs() - 1, same -> same);
 

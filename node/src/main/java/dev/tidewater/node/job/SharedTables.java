@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -109,7 +110,8 @@ public final class SharedTables {
     /// tables read their later changes again.
     private SavedTables usable(Savepoint savepoint, SavepointManifest.Tables saved) throws IOException {
         SavedTables all = SavedTables.decode(Slice.of(savepoint.code(saved.file())))
-                .withProspectsOf(topic -> keepsRows(topic, saved) && !isSame(topic, saved));
+                .withProspectsOf(topic -> savepoint.job().wasOffline() && keepsRows(topic, saved) && !isSame(topic, saved))
+                .keepingProspectsOf(topic -> keepsDelay(topic, saved) && isSame(topic, saved));
         List<String> declared = List.copyOf(layout.graph().tableTopics());
         Set<String> kept =
                 all.last().keeping(topic -> keepsRows(topic, saved)).rows().keySet();
@@ -132,6 +134,18 @@ public final class SharedTables {
         return layout.graph().tableTopics().contains(topic)
                 && (isSame(topic, saved)
                         || layout.spec().beginning().movedTables().contains(topic));
+    }
+
+    /// Otherwise the changes that it had read ahead have other times, and are read again.
+    private boolean keepsDelay(String topic, SavepointManifest.Tables saved) {
+        Map<String, Long> before = saved.delaysMs();
+        return before != null && Objects.equals(before.get(topic), delaysMs().get(topic));
+    }
+
+    private Map<String, Long> delaysMs() {
+        Map<String, Long> delays = new TreeMap<>();
+        layout.graph().tables().forEach(table -> delays.put(table.topic(), table.delayMs()));
+        return delays;
     }
 
     private boolean isSame(String topic, SavepointManifest.Tables saved) {
@@ -232,6 +246,6 @@ public final class SharedTables {
         layout.graph()
                 .tableTopics()
                 .forEach(topic -> ids.put(topic, topics.identify(topic).id()));
-        return manifest.with(new SavepointManifest.Tables(name, ids));
+        return manifest.with(new SavepointManifest.Tables(name, ids, delaysMs()));
     }
 }

@@ -50,7 +50,9 @@ public record SavepointManifest(
     private record Versioned(int format) {}
 
     /// The shared tables' name among `code`, and Kafka's id for each of their topics.
-    public record Tables(String file, Map<String, String> topicIds) {}
+    ///
+    /// @param delaysMs each table's delay, which release 0.5.0 did not record
+    public record Tables(String file, Map<String, String> topicIds, @Nullable Map<String, Long> delaysMs) {}
 
     public SavepointManifest(
             int format, SavedJob job, @Nullable JsonNode record, @Nullable String jar, List<String> code) {

@@ -1,13 +1,16 @@
 package dev.tidewater.core.coordinator.losses;
 
 import dev.tidewater.core.coordinator.context.CoordinatorContext;
+import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.table.FirstLoad;
 import dev.tidewater.core.table.FirstLoads;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Keeps the shared tables' [FirstLoads] in the logbook. A resized job keeps its former layout's, since it has the
@@ -36,6 +39,9 @@ final class FirstLoadKeeper {
         boolean isPossible = context.ledger().state().format() >= Formats.SIXTH;
         Map<String, FirstLoad> all = new TreeMap<>(inherited);
         all.putAll(logbook.firstLoads());
+        if (all.isEmpty() && !loads.hasHadLog() && hasSeenTableLog(logbook)) {
+            loads.onLogSeen();
+        }
         loads.onStored(Map.copyOf(all), isPossible);
         all.putAll(loads.made());
         if (writing == null && isPossible && lookout.holdsStore() && !all.equals(logbook.firstLoads())) {
@@ -43,6 +49,13 @@ final class FirstLoadKeeper {
                     new Logbook.Loaded(context.ledger().state().leader().term(), all);
             writing = new Writing(entry, context.logbook().write(entry));
         }
+    }
+
+    private boolean hasSeenTableLog(Logbook logbook) {
+        List<Partition> tableLogs = context.layout().tableLogs();
+        return !tableLogs.isEmpty()
+                && Stream.concat(logbook.expected().stream(), logbook.givenUp().stream())
+                        .anyMatch(seen -> tableLogs.contains(seen.partition()));
     }
 
     void close() {
