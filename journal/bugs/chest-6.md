@@ -10,5 +10,7 @@
   - T cannot be before the command, since the source's output up to then has been sent, and a restored job would send it again.
   - The source cannot be answered beyond T, for the same reason.
   - The bridge cannot reach T before its lateness has passed, since a record from before T may still come in time.
-- **Not tried.** A time for each stage would avoid it, but is a new kind of savepoint, whose meaning changes for restores, upgrades, shared tables and `verify`. An offline savepoint already cuts each lane at its own time, and waits for no lateness.
+- **Failed attempt.** The source's lanes were cut later than the others, by the bridge's lateness. The test then passed, and so did a restore of its job, whose two inputs never meet.
+  With a union of the two, the restored job lost an event in the simulator: the source had passed it, and the union's stage was cut before it.
+  Stages that meet thus need one time, or the savepoint has to keep the records between them. That is a new kind of savepoint, whose meaning changes for restores, upgrades, shared tables and `verify`. An offline savepoint already cuts each lane at its own time, and waits for no lateness.
 - **Test.** `LateBridgeSavepointTest`, whose second case is expected to fail.

@@ -7,4 +7,5 @@
 - **Not chosen.** Making them plain changes, as for [another Kafka](rows-1.md), would have made a healthy job's restore wait for up to an hour.
 - **Cost.** A savepoint grows by up to 32 MiB for each table that reads ahead, and the restore writes the rows twice.
 - **What it leaves.** The changes are read again if the restore changes that table's delay, since their times no longer hold. So they are if it adds a table while a lagging lane has yet to meet earlier changes. `status` reports it if Kafka has compacted one of them.
+- **On a real cluster,** the script that found it now gets the right row.
 - **Tests.** `OfflineTablesTest.onTheSameTopicTheyWaitForTheFirstLeaderAndSettleNoTime` and the two cases after it.

@@ -7,7 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/// Gathers the [Prospect]s that the table log holds, for the next leader and for savepoints. No writer heeds them, since
+/// Gathers the [Prospect]s that the table log holds, for the next leader and for savepoints. No writer heeds them,
+/// since
 /// each is written again as a plain change when its time comes.
 final class Prospects {
     private final int setBacks;
@@ -52,7 +53,11 @@ final class Prospects {
     /// an offline savepoint has brought back from a leap to one time cannot have.
     List<Prospect> from(String topic, long settledMs) {
         Deque<Prospect> waiting = of(topic);
-        if (waiting.stream().mapToLong(Prospect::atMs).filter(atMs -> atMs >= settledMs).distinct().count()
+        if (waiting.stream()
+                        .mapToLong(Prospect::atMs)
+                        .filter(atMs -> atMs >= settledMs)
+                        .distinct()
+                        .count()
                 < waiting.size()) {
             waiting.clear();
         }

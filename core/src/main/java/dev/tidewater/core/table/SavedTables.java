@@ -44,8 +44,9 @@ public record SavedTables(TableUpdate first, List<TableUpdate> later) {
 
     /// The same with only some tables' prospects.
     public SavedTables keepingProspectsOf(Predicate<String> topics) {
-        List<Prospect> kept =
-                first.prospects().stream().filter(each -> topics.test(each.topic())).toList();
+        List<Prospect> kept = first.prospects().stream()
+                .filter(each -> topics.test(each.topic()))
+                .toList();
         return new SavedTables(first.with(kept), later);
     }
 

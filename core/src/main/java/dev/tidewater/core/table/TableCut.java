@@ -35,8 +35,9 @@ public final class TableCut {
     /// The tables at that time, or as far as they are settled, with the changes that had been read ahead.
     public TableUpdate whole() {
         return TableUpdate.whole(
-                TableUpdate.Made.TIMELESS,
-                0,
-                fold.state().cutAt(Math.min(timeMs, fold.state().untilMs()))).with(prospects.after(fold.state()));
+                        TableUpdate.Made.TIMELESS,
+                        0,
+                        fold.state().cutAt(Math.min(timeMs, fold.state().untilMs())))
+                .with(prospects.after(fold.state()));
     }
 }

@@ -95,7 +95,8 @@ class OfflineTablesTest {
         long end = 0;
         for (int attempt = 0; attempt < attempts; attempt++) {
             for (TableUpdate update : updates) {
-                Optional.ofNullable(fold.take(end, Slice.of(update.recordsAt(end).getFirst())))
+                Optional.ofNullable(
+                                fold.take(end, Slice.of(update.recordsAt(end).getFirst())))
                         .ifPresent(prospects::onUpdate);
                 end++;
             }
@@ -185,9 +186,8 @@ class OfflineTablesTest {
 
     /// The versions in a restored job's table log, by the times from which they count.
     private Map<Long, Integer> restored(OfflineTables.Times times, int attempts) {
-        List<TableUpdate> updates = saved(times)
-                .withProspectsOf(_ -> true)
-                .restored(times.earliestMs() - 1, same -> same);
+        List<TableUpdate> updates =
+                saved(times).withProspectsOf(_ -> true).restored(times.earliestMs() - 1, same -> same);
 
         TableFold fold = new TableFold(List.of());
         NavigableMap<Long, Integer> versions = new TreeMap<>();

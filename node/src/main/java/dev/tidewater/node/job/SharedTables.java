@@ -110,7 +110,8 @@ public final class SharedTables {
     /// tables read their later changes again.
     private SavedTables usable(Savepoint savepoint, SavepointManifest.Tables saved) throws IOException {
         SavedTables all = SavedTables.decode(Slice.of(savepoint.code(saved.file())))
-                .withProspectsOf(topic -> savepoint.job().wasOffline() && keepsRows(topic, saved) && !isSame(topic, saved))
+                .withProspectsOf(
+                        topic -> savepoint.job().wasOffline() && keepsRows(topic, saved) && !isSame(topic, saved))
                 .keepingProspectsOf(topic -> keepsDelay(topic, saved) && isSame(topic, saved));
         List<String> declared = List.copyOf(layout.graph().tableTopics());
         Set<String> kept =

@@ -52,7 +52,10 @@ public record SavepointManifest(
     /// The shared tables' name among `code`, and Kafka's id for each of their topics.
     ///
     /// @param delaysMs each table's delay, which release 0.5.0 did not record
-    public record Tables(String file, Map<String, String> topicIds, @Nullable Map<String, Long> delaysMs) {}
+    public record Tables(
+            String file,
+            Map<String, String> topicIds,
+            @Nullable Map<String, Long> delaysMs) {}
 
     public SavepointManifest(
             int format, SavedJob job, @Nullable JsonNode record, @Nullable String jar, List<String> code) {
