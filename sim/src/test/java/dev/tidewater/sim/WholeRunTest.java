@@ -69,6 +69,12 @@ class WholeRunTest {
         new WholeRun(WholeRun.FIRST_SEED + seed, null).run();
     }
 
+    /// In this run, the second loss empties a bridge's lane that an undone resize had added.
+    @Test
+    void aLossCanBeAcceptedAfterAResizeWasUndone() {
+        new WholeRun(WholeRun.FIRST_SEED + 10165, null).run();
+    }
+
     /// This seed has one lane and no faults.
     private static void runCalmly(Event... events) {
         new WholeRun(WholeRun.FIRST_SEED + 13, List.of(events), null).run();

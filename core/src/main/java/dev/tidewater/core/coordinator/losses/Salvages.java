@@ -43,6 +43,12 @@ record Salvages(int rollback, Recovery word, Basis basis, Damage damage, List<Re
         for (int lane = home.lanes(); damage.followsUnknown() && lane < remains.partitions(home.topic()); lane++) {
             copies.add(new Offsets(0, remains.end(home.partition(lane))));
         }
+        // Those of an earlier rollback may have been cut short since.
+        Salvage last = progress.knownGaps().salvage();
+        for (int lane = copies.size(); last != null && lane < last.copies().size(); lane++) {
+            long end = remains.end(home.partition(lane));
+            copies.add(new Offsets(end, end));
+        }
         int atFirst = damage.layout()
                 .spec()
                 .startOffsets()
