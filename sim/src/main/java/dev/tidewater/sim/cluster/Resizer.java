@@ -1,5 +1,6 @@
 package dev.tidewater.sim.cluster;
 
+import dev.tidewater.core.coordinator.cluster.RefusedException;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.coordinator.Coordinator;
@@ -105,7 +106,11 @@ public final class Resizer {
         }
         if (run.state() == ResizeRun.State.DIVIDING) {
             if (run.incarnation() > lastIncarnation) {
-                divide(run, leader.resizes().bequest());
+                try {
+                    divide(run, leader.resizes().bequest());
+                } catch (RefusedException _) {
+                    return; // A real coordinator asks again too, until the leader has read every ledger.
+                }
             }
             leader.resizes().onDivided(run, null);
         } else if (successor != null && run.takeover() != null) {
