@@ -10,6 +10,7 @@ Each row has three runs of 0.5.0 (8f96d5ed) and three of the named commit, in tu
 | The same | 62a7f267 | 184,720; 302,896; 283,372 | 264,556; 234,634; 239,427 | **0.84x** |
 | The same, with envelopes of one byte | 91bb6e33 | 263,684; 282,056; 305,170 | 253,259; 235,539; 272,353 | **0.90x** |
 | The same, with spare forwarders | 82400290 | 200,800; 271,611; 251,885 | 251,485; 248,831; 231,322 | 0.99x |
+| The same | 5b5dccbd | 213,740; 254,568; 282,104 | 253,266; 233,966; 256,984 | 0.99x |
 
 In the third to fifth rows, one run waited for the host's processors far more than the others did: the new code's first, and then twice the first of 0.5.0.
 

@@ -1,9 +1,9 @@
 package dev.tidewater.sim.cluster;
 
-import dev.tidewater.core.coordinator.cluster.RefusedException;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.coordinator.Coordinator;
+import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.resizing.Bequest;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.JobSpec;
