@@ -407,11 +407,12 @@ One gap is left. `JobRestoreTest` passes if a restore leaves out the changes tha
 
 | Id | Check | What was done |
 |---|---|---|
-| J-44 | Sinks that were given up, in `ResizeLossScene` | **Tightened.** Input that was answered before the backup must count once too, and have one standing answer. That passes. Only input between the backup and the acceptance is not judged. |
+| J-44 | Sinks that were given up, in `ResizeLossScene` | **Tightened.** Input that was answered before the backup must count once too, and have one standing answer. Only the input from there to the acceptance is not judged. The first form of this was wrong, as seed 47 of `ResizeLossTest` showed: a resize's successor runs behind the answers, and the three missing inputs were the first lost records of the exchange that was given up. A backup from during a resize now counts from its start. |
 | J-44 | The spans in `going-back/resized` | **Still looser.** Nothing checks their width. |
 | J-45 | Kept state | **Tightened.** `KeptTimersTest` keeps timers and windows through a loss in the source or the exchange, with and without standbys, and passes. The real scenes still need `standbys=0`. |
 | J-46, J-47 | The outside checker's moves, and shared code | **Still so.** There is no stricter form to put back. |
 | J-48 | Seed 436113 | **It no longer reaches its fault,** since it passes without its fix. Seed 4000788 was not tried, since `RollbackTest` sets its loss up by hand. |
+| J-48 | A corrupt file is never one that was copied | **Still so.** The first 300 seeds pass without that exception. But we did not see that any of them met such a file, and the limit behind it stands, so other seeds could fail. |
 | J-49 | A restored lane's waiting records | **Tested.** `RestoredAgendasTest` fails without that rule. |
 | J-49 | The spare ledger records, the proven end in `Histories`, the report of a trimmed seed, and torn blocks | **Still untested.** |
 | J-50 | Expected failures that were turned round | K1-37, K2-9 and migrate-1 (as B-12) have expected failures again. The others were **not put back.** They demand what [the fault model](fault-model.md) rules out or lift a stated limit, and K1-12's job breaks a rule of the manual. |

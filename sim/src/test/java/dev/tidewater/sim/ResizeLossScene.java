@@ -43,6 +43,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -91,6 +92,10 @@ final class ResizeLossScene implements AutoCloseable {
     /// For each sink, the inputs that it had answered by the time of every backup that was put back.
     private final Map<String, Set<Counting.Input>> settled = new HashMap<>();
 
+    /// For a backup from during a resize, one from its start. The successor has yet to get some answered input.
+    private final Map<Map<Partition, Long>, Map<Partition, Long>> settledBy = new IdentityHashMap<>();
+
+    private Map<Partition, Long> beforeResize = Map.of();
     private boolean isQuiet;
     private long acceptedNs;
     private Cluster former;
@@ -140,6 +145,7 @@ final class ResizeLossScene implements AutoCloseable {
 
     /// Asks for other bins, and for so many times the lanes.
     void beginResize(int factor) {
+        beforeResize = backUp();
         former = job();
         JobSpec spec = former.world().layout().spec();
         int lanes = spec.lanes() * factor;
@@ -257,6 +263,9 @@ final class ResizeLossScene implements AutoCloseable {
     Map<Partition, Long> backUp() {
         Map<Partition, Long> ends = new HashMap<>();
         first.brokers().partitions().forEach(partition -> ends.put(partition.name(), partition.end()));
+        if (!beforeResize.isEmpty() && !hasTakenOver()) {
+            settledBy.put(ends, beforeResize);
+        }
         return ends;
     }
 
@@ -281,7 +290,8 @@ final class ResizeLossScene implements AutoCloseable {
                 .filter(partition -> !partition.name().topic().contains(".pulse"))
                 .filter(partition -> partition.end() > backup.getOrDefault(partition.name(), 0L))
                 .toList();
-        SINKS.forEach(sink -> settled.merge(sink, answeredBefore(sink, backup), (some, others) -> {
+        Map<Partition, Long> settledEnds = settledBy.getOrDefault(backup, backup);
+        SINKS.forEach(sink -> settled.merge(sink, answeredBefore(sink, settledEnds), (some, others) -> {
             some.retainAll(others);
             return some;
         }));
