@@ -93,7 +93,7 @@ final class ResizeLossScene implements AutoCloseable {
     private final Map<String, Set<Counting.Input>> settled = new HashMap<>();
 
     /// For a backup from during a resize, one from its start. The successor has yet to get some answered input.
-    private final Map<Map<Partition, Long>, Map<Partition, Long>> settledBy = new IdentityHashMap<>();
+    private final IdentityHashMap<Map<Partition, Long>, Map<Partition, Long>> settledBy = new IdentityHashMap<>();
 
     private Map<Partition, Long> beforeResize = Map.of();
     private boolean isQuiet;
