@@ -382,14 +382,16 @@ A model that had written none of these changes read every changed line of the te
 | `MixedPointsTest`'s set-up, and the helpers of `JobRestoreTest` and `OfflineTablesTest` | As strict. The steps, times and assertions are the same. |
 | The fix of [reading-1](bugs/reading-1.md) | Sound, with the cost that it names. No scene held a job at the fifth rules, and one does now. The cost is real, and has an expected failure. |
 | Three more conditions under promise 4 | **A weaker promise, and restored.** Windows, a bin beyond memory and a shared disk are the open bugs K2-39, K2-42 and move-1. The conditions are those of 0.5.0 again, with a link to the known issues. |
-| `SavepointsEqualReference`, for [seed 5001130](bugs/seed-5001130.md) | The check was wrong, and now expects what the manual says. The reader made this change itself. |
+| `SavepointsEqualReference`, for [seed 5001130](bugs/seed-5001130.md) | The check was wrong, and now expects what the manual says. The reader made this change itself, and a second one found it sound. |
 | `DeposedLeaderTest`'s case of tally-1 | As strict. It has the same fault and demands the same end. Only the sign for which it waits is another. |
 | `StaleDecisionsTest.aDecisionFromBeforeTheLossStillHolds` | As strict. Only its name changed. |
 | `going-back/leaders-clock` replaces an outside script that waited for a former layout to be deleted | Stricter. It has the same fault, names each file, demands the topics too, and fails if `verify` does. We compared the texts, and did not run it. |
 | `SharedTablesTest`'s case of reading-2 | **Another claim, and a sound one.** It lost its `@KnownBug`, but the job now runs under the new release before the loss. The former history has a case of its own, which demands a wait for `accept-gap` in place of right output. It judges only the output from 10 s after that consent. |
 | `HoleTest`'s case of salvage-1, and the cases of ledger-4, lanes-2, J-15 and J-52 | As strict. Each lost its `@KnownBug` and kept its steps, and those of ledger-4 and J-15 demand more. What is left of salvage-1 and J-15 has new expected failures. |
 | `SimPartition` forgets hidden offsets behind a new end | Sound. A log that has gone back gives those offsets to new records, which Kafka would not hide. |
-| `UpgraderTest`, `TwoDelaysTest`, `old-stamp`, and the `undo` of `going-back/resized` | As strict. Only their helpers changed. |
+| The simulator's `Resizer` asks again after a refusal | Sound. A real coordinator's loop does the same. The refusal comes before anything is divided, and no assertion changed. |
+| `UpgraderTest` | As strict, under a new rule. A report now names its writer, and the same records are demanded. |
+| `TwoDelaysTest`, `old-stamp`, and the `undo` of `going-back/resized` | As strict. Only their helpers changed. |
 
 ### Tests that had not been seen to fail
 
