@@ -1,11 +1,9 @@
 package dev.tidewater.api;
 
-import java.util.Comparator;
+import dev.tidewater.api.fields.TextMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.apache.avro.Schema;
-import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.IndexedRecord;
 import org.apache.avro.specific.SpecificData;
 import org.jspecify.annotations.Nullable;
@@ -13,27 +11,14 @@ import org.jspecify.annotations.Nullable;
 /// Lets the maps of a value that has been read find a key by its text. Avro reads keys as `Utf8`, which equals no
 /// `String`, so what a job had put under `"a"` would not be found there again.
 final class AvroMaps {
-    private enum ByText implements Comparator<Object> {
-        ORDER;
-
-        @Override
-        public int compare(@Nullable Object one, @Nullable Object other) {
-            if (one == null || other == null) {
-                return Boolean.compare(one != null, other != null);
-            }
-            return one.toString().compareTo(other.toString());
-        }
-    }
-
     private AvroMaps() {}
 
     static boolean occurIn(Schema schema) {
-        return AvroParts.of(schema).anyMatch(AvroMaps::hasUtf8Keys);
+        return AvroParts.of(schema).anyMatch(AvroMaps::hasTextKeys);
     }
 
-    private static boolean hasUtf8Keys(Schema schema) {
+    private static boolean hasTextKeys(Schema schema) {
         return schema.getType() == Schema.Type.MAP
-                && !"String".equals(schema.getProp(GenericData.STRING_PROP))
                 && schema.getProp(SpecificData.KEY_CLASS_PROP) == null;
     }
 
@@ -52,10 +37,8 @@ final class AvroMaps {
         } else if (schema.getType() == Schema.Type.MAP && value instanceof Map) {
             Map<Object, @Nullable Object> map = Erasure.erase(value);
             map.replaceAll((_, each) -> byText(schema.getValueType(), each));
-            if (hasUtf8Keys(schema)) {
-                Map<Object, @Nullable Object> sorted = new TreeMap<>(ByText.ORDER);
-                sorted.putAll(map);
-                return sorted;
+            if (hasTextKeys(schema)) {
+                return new TextMap(map);
             }
         }
         return value;

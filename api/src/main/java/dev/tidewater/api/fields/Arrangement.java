@@ -83,7 +83,7 @@ enum Arrangement {
     }
 
     static boolean isStandIn(Object container) {
-        return container instanceof UnorderedSet || container instanceof UnorderedMap;
+        return container instanceof UnorderedSet || container instanceof UnorderedMap || container instanceof TextMap;
     }
 
     static boolean isHashed(Object container) {
@@ -94,7 +94,7 @@ enum Arrangement {
     /// @param ofEnums whether the elements or keys are declared as an enum
     static Arrangement of(Object container, boolean ofEnums) {
         return switch (container) {
-            case UnorderedSet _, UnorderedMap _ -> NONE;
+            case UnorderedSet _, UnorderedMap _, TextMap _ -> NONE;
             case SortedSet<?> set -> isReversed(set.comparator()) ? REVERSED : SORTED;
             case SortedMap<?, ?> map -> isReversed(map.comparator()) ? REVERSED : SORTED;
             case PriorityQueue<?> heap -> isReversed(heap.comparator()) ? REVERSED_HEAP : HEAP;

@@ -15,6 +15,24 @@ public final class JobTraces {
     private static final StackTraceElement ENGINE =
             new StackTraceElement("engine", null, null, "Tidewater", "call", null, -1);
 
+    private enum Owner {
+        JOB,
+        /// Such a frame is kept only if the job's own code has called it.
+        LIBRARY,
+        TIDEWATER;
+
+        /// A job's loader has no name, and may have copies of the codecs. Only the JDK's classes are in modules.
+        static Owner of(StackTraceElement frame) {
+            if (frame.getModuleName() != null) {
+                return LIBRARY;
+            }
+            if (frame.getClassLoaderName() != null || frame.getClassName().startsWith("dev.tidewater.api.")) {
+                return TIDEWATER;
+            }
+            return FormatLibraries.have(frame.getClassName()) ? LIBRARY : JOB;
+        }
+    }
+
     private JobTraces() {}
 
     public static StackTraceElement @Nullable [] ownOf(StackTraceElement @Nullable [] trace) {
@@ -27,13 +45,11 @@ public final class JobTraces {
         int ownEnd = 0;
         boolean hasEngine = false;
         for (StackTraceElement frame : trace) {
-            // A job's loader has no name, and only the JDK's classes are in modules.
-            boolean isOfJdk = frame.getModuleName() != null;
-            boolean isOwn = !isOfJdk && frame.getClassLoaderName() == null;
-            if (isOwn || (isOfJdk && (!hasEngine || ownEnd > 0))) {
+            Owner owner = Owner.of(frame);
+            if (owner == Owner.JOB || (owner == Owner.LIBRARY && (!hasEngine || ownEnd > 0))) {
                 kept.add(frame);
-                ownEnd = isOwn ? kept.size() : ownEnd;
-            } else if (!isOfJdk) {
+                ownEnd = owner == Owner.JOB ? kept.size() : ownEnd;
+            } else if (owner == Owner.TIDEWATER) {
                 hasEngine = true;
                 if (ownEnd > 0) {
                     break;

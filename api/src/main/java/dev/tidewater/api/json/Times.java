@@ -50,6 +50,7 @@ final class Times extends SimpleModule {
     private final int rules;
 
     /// Before the fourth rules, a time that its zone skips is moved. Before the fifth, few of the [IsoForms] are read.
+    /// Before the sixth, [ZoneNames] stand for their regions.
     Times(int rules) {
         this.rules = rules;
         for (IsoTimes.Kind kind : IsoTimes.KINDS) {
@@ -60,11 +61,11 @@ final class Times extends SimpleModule {
     @SuppressWarnings("unchecked")
     private void add(Class<?> type, IsoTimes.Kind kind) {
         addSerializer(type, new Writer(kind, null));
-        addDeserializer((Class<Object>) type, new Reader(kind, null));
+        addDeserializer((Class<Object>) type, new Reader(kind, null, false));
         addKeyDeserializer(type, new KeyDeserializer() {
             @Override
             public Object deserializeKey(String key, DeserializationContext context) throws IOException {
-                return new Reader(kind, null).parse(key, context);
+                return new Reader(kind, null, false).parse(key, context);
             }
         });
         addKeySerializer(type, new JsonSerializer<Object>() {
@@ -133,16 +134,20 @@ final class Times extends SimpleModule {
     private final class Reader extends StdScalarDeserializer<Object> implements ContextualDeserializer {
         private final IsoTimes.Kind kind;
         private final @Nullable DateTimeFormatter pattern;
+        private final boolean heedsZoneNames;
 
-        Reader(IsoTimes.Kind kind, @Nullable DateTimeFormatter pattern) {
+        Reader(IsoTimes.Kind kind, @Nullable DateTimeFormatter pattern, boolean heedsZoneNames) {
             super(kind.type());
+            this.heedsZoneNames = heedsZoneNames;
             this.kind = kind;
             this.pattern = pattern;
         }
 
         @Override
         public JsonDeserializer<?> createContextual(DeserializationContext context, BeanProperty property) {
-            return new Reader(kind, patternOf(kind, findFormatOverrides(context, property, kind.type())));
+            JsonFormat.Value format = findFormatOverrides(context, property, kind.type());
+            DateTimeFormatter declared = patternOf(kind, format);
+            return new Reader(kind, declared, declared != null && rules >= Rules.SIXTH && ZoneNames.occurIn(format.getPattern()));
         }
 
         @Override
@@ -173,7 +178,12 @@ final class Times extends SimpleModule {
                 }
                 Object time = pattern.parse(text, kind.from());
                 if (rules >= Rules.FOURTH && (time instanceof Instant || time instanceof ZonedDateTime)) {
-                    checkExists(pattern.parse(text));
+                    TemporalAccessor parsed = pattern.parse(text);
+                    checkExists(parsed);
+                    if (heedsZoneNames && !parsed.isSupported(ChronoField.OFFSET_SECONDS)) {
+                        ZonedDateTime named = ZoneNames.asNamed(ZonedDateTime.from(parsed), text, pattern.getLocale());
+                        return time instanceof Instant ? named.toInstant() : named;
+                    }
                 }
                 return time;
             } catch (DateTimeException e) {

@@ -26,6 +26,7 @@ import dev.tidewater.core.model.Migration;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;
+import dev.tidewater.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
@@ -306,6 +307,26 @@ class FerryTest {
         run(100);
         assertThat(ferry.progress().lateRecords()).isEqualTo(new LateRecords(3, 7_000));
         assertThat(laneMs()).isLessThan(time.wallMs);
+    }
+
+    @Test
+    @KnownBug(id = "plug-4", failsWith = "the count after a crash")
+    void lateRecordsAreCountedThroughACrash() {
+        declare(1_000);
+        write(0, "first", time.wallMs);
+        run(3_000);
+        Progress recorded = ferry.progress();
+        run(1_000);
+        write(0, "late", time.wallMs - 1_500);
+        run(100);
+        assertThat(ferry.progress().lateRecords().count()).isEqualTo(1);
+
+        ferry = ferryFrom(recorded);
+        run(1_000);
+
+        assertThat(ferry.progress().lateRecords().count())
+                .as("the count after a crash")
+                .isEqualTo(1);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.graph.Rules;
+import dev.tidewater.api.guard.FormatLibraries;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.Modifier;
@@ -30,8 +31,6 @@ final class ClassHomes {
     }
 
     private static final String API = Codecs.class.getPackageName() + ".";
-    private static final List<String> FORMATS =
-            List.of("com.google.protobuf.", "com.fasterxml.jackson.", "org.apache.avro.");
     private static final List<String> CODECS = List.of(Codecs.class.getName(), API + "json.", API + "fields.");
 
     private final JarFile jar;
@@ -48,7 +47,7 @@ final class ClassHomes {
     }
 
     private boolean replacesAFormat(String path) {
-        return isFormat(path.replace('/', '.')) && engine.getResource(path) != null;
+        return FormatLibraries.have(path.replace('/', '.')) && engine.getResource(path) != null;
     }
 
     private boolean usesAvroOrProtobuf(JarEntry entry) {
@@ -70,20 +69,16 @@ final class ClassHomes {
                     || ClassLoader.getPlatformClassLoader().getResource(path) != null;
             return isReserved ? Home.ENGINE : Home.JAR;
         }
-        return hasOwnFormats && isFormat(name) ? Home.COPY : Home.ENGINE;
+        return hasOwnFormats && FormatLibraries.have(name) ? Home.COPY : Home.ENGINE;
     }
 
     /// Whether the engine's plug-ins of a type fit the job's. They do not if its jar has replaced their library.
     boolean takesEnginesPlugIns(String type) {
-        return of(type) != Home.JAR || isFormat(type);
+        return of(type) != Home.JAR || FormatLibraries.have(type);
     }
 
     static String pathOf(String className) {
         return className.replace('.', '/') + ".class";
-    }
-
-    private static boolean isFormat(String name) {
-        return FORMATS.stream().anyMatch(name::startsWith);
     }
 
     /// Whether a class of the API is copied with the codecs. Those that are not public have to be, since a package's

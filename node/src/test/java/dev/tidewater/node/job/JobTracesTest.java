@@ -76,11 +76,14 @@ class JobTracesTest {
                     }
                 }
                 """);
+        pack(source, "job.jar", List.of("Parser", "Parser$Failure", "Parser$Refusal", "Parser$Walker", "Parser$Reflector"));
+    }
+
+    private static void pack(Path source, String file, List<String> classes) throws Exception {
         assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, "-proc:none", source.toString()))
                 .isZero();
-        try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(folder.resolve("job.jar")))) {
-            for (String name :
-                    List.of("Parser", "Parser$Failure", "Parser$Refusal", "Parser$Walker", "Parser$Reflector")) {
+        try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(folder.resolve(file)))) {
+            for (String name : classes) {
                 jar.putNextEntry(new JarEntry(name + ".class"));
                 Files.copy(folder.resolve(name + ".class"), jar);
             }
@@ -88,13 +91,13 @@ class JobTracesTest {
     }
 
     private static Function<Runnable, String> parser(int rules) throws Exception {
-        return load("Parser", rules);
+        return load("job.jar", "Parser", rules);
     }
 
     @SuppressWarnings("unchecked")
-    private static Function<Runnable, String> load(String name, int rules) throws Exception {
+    private static Function<Runnable, String> load(String jar, String name, int rules) throws Exception {
         JobLoader loader =
-                new JobLoader(new JobJar(folder.resolve("job.jar")), JobTracesTest.class.getClassLoader(), rules);
+                new JobLoader(new JobJar(folder.resolve(jar)), JobTracesTest.class.getClassLoader(), rules);
         return (Function<Runnable, String>)
                 loader.loadClass(name).getConstructor().newInstance();
     }
@@ -114,7 +117,7 @@ class JobTracesTest {
     @ValueSource(strings = {"Parser$Walker", "Parser$Reflector"})
     @KnownBug(id = "logic-11", failsWith = "the trace by another way")
     void norDoesOneFromAStackWalkerOrFromReflection(String name) throws Exception {
-        Function<Runnable, String> job = load(name, Rules.NEWEST);
+        Function<Runnable, String> job = load("job.jar", name, Rules.NEWEST);
 
         assertThat(Optional.<Runnable>of(() -> {}).map(job).orElseThrow())
                 .contains(name + ".apply")
@@ -138,6 +141,44 @@ class JobTracesTest {
     @Test
     void earlierRulesKeepTheWholeTrace() throws Exception {
         assertThat(parser(Rules.FIFTH).apply(() -> {})).contains("JobTracesTest");
+    }
+
+    /// The two ways stand for two releases, whose frames differ.
+    @Test
+    @KnownBug(id = "plug-1", failsWith = "the trace in another engine's replay")
+    void aTraceOfEarlierRulesIsRepeatedByAnotherEngine() throws Exception {
+        Function<Runnable, String> parser = parser(Rules.FIFTH);
+
+        assertThat(Optional.<Runnable>of(() -> {}).map(parser).orElseThrow())
+                .contains("Parser.java:5")
+                .as("the trace in another engine's replay")
+                .isEqualTo(parser.apply(() -> {}));
+    }
+
+    @Test
+    void aJarsCopiesOfTheCodecsAreLeftOutToo() throws Exception {
+        Path source = Files.writeString(folder.resolve("Decoder.java"), """
+                import dev.tidewater.api.Codecs;
+                import org.apache.avro.SchemaBuilder;
+
+                public class Decoder implements java.util.function.Function<Runnable, String> {
+                    public String apply(Runnable engine) {
+                        try {
+                            var schema = SchemaBuilder.record("R").fields().requiredLong("n").endRecord();
+                            return "" + Codecs.decode(Codecs.avro(schema), new byte[0]);
+                        } catch (RuntimeException e) {
+                            var text = new java.io.StringWriter();
+                            e.printStackTrace(new java.io.PrintWriter(text));
+                            return text.toString();
+                        }
+                    }
+                }
+                """);
+        pack(source, "avro.jar", List.of("Decoder"));
+
+        assertThat(load("avro.jar", "Decoder", Rules.NEWEST).apply(() -> {}))
+                .contains("not an avro", "Caused by", "Decoder.java:8")
+                .doesNotContain("at dev.tidewater.", "at org.apache.avro.");
     }
 
     @Test
