@@ -18,8 +18,7 @@ final class AvroMaps {
     }
 
     private static boolean hasTextKeys(Schema schema) {
-        return schema.getType() == Schema.Type.MAP
-                && schema.getProp(SpecificData.KEY_CLASS_PROP) == null;
+        return schema.getType() == Schema.Type.MAP && schema.getProp(SpecificData.KEY_CLASS_PROP) == null;
     }
 
     /// Returns the same value, changed in place, unless it is such a map itself.

@@ -16,7 +16,9 @@ class JsonZoneNamesTest {
             @JsonFormat(pattern = "yyyy-MM-dd HH:mm z") Instant at,
             @JsonFormat(pattern = "yyyy-MM-dd HH:mm z") ZonedDateTime zoned,
             @JsonFormat(pattern = "yyyy-MM-dd HH:mm zzzz") Instant inFull,
-            @JsonFormat(pattern = "yyyy-MM-dd HH:mm 'zone' VV") Instant byId) {}
+
+            @JsonFormat(pattern = "yyyy-MM-dd HH:mm 'zone' VV")
+            Instant byId) {}
 
     private static Call read(String field, String text) {
         return Jsons.read(Call.class, "{'%s':'%s'}".formatted(field, text));

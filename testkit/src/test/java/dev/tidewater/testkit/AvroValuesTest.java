@@ -7,8 +7,10 @@ import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import java.nio.ByteBuffer;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericRecord;
@@ -86,6 +88,23 @@ class AvroValuesTest {
         tester.send("in", "k", recordOf(LAP, "ann", 1));
 
         assertThat(Defined.output(tester)).containsExactly("ann");
+    }
+
+    record Menu(Map<?, ?> prices, Set<?> items) {}
+
+    @Test
+    void theCopyOfAChangedMapStillFindsKeysByText() {
+        Schema menu = schema("{'name':'prices','type':{'type':'map','values':'long'}}");
+        JobTester tester = Defined.tester(flow -> {
+            var menus = flow.source("in", TEXT, Codecs.avro(menu))
+                    .map(read -> (HashMap<?, ?>) read.get(0))
+                    .map(prices -> new Menu(prices, prices.keySet()));
+            menus.map(each -> "" + each.items().remove("tea")).sink("removed", TEXT);
+            menus.map(each -> each.prices().remove("tea") + " " + each.items()).sink("out", TEXT);
+        });
+        tester.send("in", "k", recordOf(menu, Map.of("tea", 7L, "rum", 9L)));
+
+        assertThat(Defined.output(tester)).containsExactly("7 [rum]");
     }
 
     @Test

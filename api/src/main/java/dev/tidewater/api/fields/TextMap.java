@@ -115,17 +115,20 @@ public final class TextMap extends LinkedHashMap<@Nullable Object, @Nullable Obj
     }
 
     @Override
-    public @Nullable Object computeIfPresent(@Nullable Object key, BiFunction<? super @Nullable Object, ? super @Nullable Object, ?> change) {
+    public @Nullable Object computeIfPresent(
+            @Nullable Object key, BiFunction<? super @Nullable Object, ? super @Nullable Object, ?> change) {
         return super.computeIfPresent(asHeld(key), change);
     }
 
     @Override
-    public @Nullable Object compute(@Nullable Object key, BiFunction<? super @Nullable Object, ? super @Nullable Object, ?> change) {
+    public @Nullable Object compute(
+            @Nullable Object key, BiFunction<? super @Nullable Object, ? super @Nullable Object, ?> change) {
         return super.compute(asHeld(key), change);
     }
 
     @Override
-    public @Nullable Object merge(@Nullable Object key, Object value, BiFunction<? super Object, ? super Object, ?> change) {
+    public @Nullable Object merge(
+            @Nullable Object key, Object value, BiFunction<? super Object, ? super Object, ?> change) {
         return super.merge(asHeld(key), value, change);
     }
 

@@ -147,7 +147,8 @@ final class Times extends SimpleModule {
         public JsonDeserializer<?> createContextual(DeserializationContext context, BeanProperty property) {
             JsonFormat.Value format = findFormatOverrides(context, property, kind.type());
             DateTimeFormatter declared = patternOf(kind, format);
-            return new Reader(kind, declared, declared != null && rules >= Rules.SIXTH && ZoneNames.occurIn(format.getPattern()));
+            return new Reader(
+                    kind, declared, declared != null && rules >= Rules.SIXTH && ZoneNames.occurIn(format.getPattern()));
         }
 
         @Override

@@ -76,7 +76,10 @@ class JobTracesTest {
                     }
                 }
                 """);
-        pack(source, "job.jar", List.of("Parser", "Parser$Failure", "Parser$Refusal", "Parser$Walker", "Parser$Reflector"));
+        pack(
+                source,
+                "job.jar",
+                List.of("Parser", "Parser$Failure", "Parser$Refusal", "Parser$Walker", "Parser$Reflector"));
     }
 
     private static void pack(Path source, String file, List<String> classes) throws Exception {
@@ -96,8 +99,7 @@ class JobTracesTest {
 
     @SuppressWarnings("unchecked")
     private static Function<Runnable, String> load(String jar, String name, int rules) throws Exception {
-        JobLoader loader =
-                new JobLoader(new JobJar(folder.resolve(jar)), JobTracesTest.class.getClassLoader(), rules);
+        JobLoader loader = new JobLoader(new JobJar(folder.resolve(jar)), JobTracesTest.class.getClassLoader(), rules);
         return (Function<Runnable, String>)
                 loader.loadClass(name).getConstructor().newInstance();
     }
