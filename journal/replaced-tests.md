@@ -413,7 +413,7 @@ One gap is left. `JobRestoreTest` passes if a restore leaves out the changes tha
 
 | Id | Check | What was done |
 |---|---|---|
-| J-44 | Sinks that were given up, in `ResizeLossScene` | **Tightened.** Input that was answered before the backup must count once too, and have one standing answer. Only the input from there to the acceptance is not judged. The first form of this was wrong, as seed 47 of `ResizeLossTest` showed: a resize's successor runs behind the answers, and the three missing inputs were the first lost records of the exchange that was given up. A backup from during a resize now counts from its start. |
+| J-44 | Sinks that were given up, in `ResizeLossScene` | **Tightened.** Input that was answered before the backup must count once too, and have one standing answer. Only the input from there to the acceptance is not judged. The first form of this was wrong, as seed 47 of `ResizeLossTest` showed: a resize's successor runs behind the answers, and the three missing inputs were the first lost records of the exchange that was given up. A backup from during a resize now counts from its start, which a second reader found stricter than the scene was before either change. |
 | J-44 | The spans in `going-back/resized` | **Still looser.** Nothing checks their width. |
 | J-45 | Kept state | **Tightened.** `KeptTimersTest` keeps timers and windows through a loss in the source or the exchange, with and without standbys, and passes. The real scenes still need `standbys=0`. |
 | J-46, J-47 | The outside checker's moves, and shared code | **Still so.** There is no stricter form to put back. |

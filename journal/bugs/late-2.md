@@ -1,6 +1,12 @@
-# late-2: one bad bit in a base offset doubled records
+# late-2: one bad bit on a leader makes it acknowledge records that no follower has
 
-- **Found by** the outside check of clients' records, on the fixes of 0.4.0.
-- **How it showed.** All brokers were in sync, and were killed. One bit was changed in the base offset of one copy's last batch.
-  That copy looked 65,536 records longer, so the others appended the batch again. In two runs of two, 5 and 6 records were logged twice.
-- **Cause, fix, cost and tests.** Those of [late-1](late-1.md). The script then doubled none of 4,368 records.
+- **Found by** the fault script `brokers/bad-batch`, which failed in two of three runs on a busy machine.
+- **How it showed.** A bit raised the offset of a batch on the leader's disk from 0 to 4,096. The job then appended offsets 307 to 315, and the leader acknowledged them. Both followers still ended at 307.
+  One of them became the leader 2.5 s later, and the nine records were gone from all three disks. The job reported the loss and stopped those bins. These were the job's own records, but a producer's would fare the same.
+- **Cause.** Kafka answers a fetch from the first batch that ends at or after the asked offset, which was the bad one. It then notes that batch's offset as the follower's place, and not the offset that the follower asked for.
+  So both followers seemed to be at 4,096, and every append counted as replicated. The followers refused the batch and stopped fetching, but stay in sync for 3 s.
+- **When it can happen.** The bad batch must lie between the log's end and the index entry before that, and the patrol must not have reached it yet.
+- **What would end it.** `LogSegment.read` would have to give the lesser of the batch's offset and the asked one. We tried that as a `KafkaPatch` of one instruction, which replaces the read of `LogOffsetPosition.offset` there, and the test below then passed. It was not run on a cluster.
+  **It is not in this release,** because Tidewater's brokers get no new patches of Kafka's classes, apart from those for lanes-1 and clocks-3. That decision should be reopened for this bug.
+- **Without a patch.** We found no way. If the leader keeps its place, the patrol stops it and sets the only copy of those records aside.
+- **Test.** `OpenBrokerBugsTest.aBadBatchMakesNoFollowerSeemFurtherThanItIs`, which is expected to fail. `bad-batch` is unchanged, and fails when leadership moves in time.
