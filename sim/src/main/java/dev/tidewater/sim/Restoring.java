@@ -89,6 +89,9 @@ public final class Restoring {
     private final Dice dice;
     private final SuccessorsAnswerAsOne answers;
 
+    /// The sources that a second job reads too. Their job knows nothing of that, so only `input-retention` keeps them.
+    private final Set<String> retained = new HashSet<>();
+
     /// That of the job which has the sources.
     private World world;
 
@@ -166,6 +169,9 @@ public final class Restoring {
         Supplier<Optional<String>> difference = answers::difference;
         if (!resizes && dice.chance(0.3)) {
             running.add(chained != null ? chained : new Cluster(world));
+            world.layout().stages().stream()
+                    .filter(world.layout()::goesByStamps)
+                    .forEach(source -> retained.add(source.topic()));
             Savepoint live = save(running.getFirst(), false);
             running.add(suffer(restore(live, Editions.beside(graph, "beside", NEW_SINKS), dice.between(1, 4), 1)));
             difference = () -> answers.difference()
@@ -297,9 +303,16 @@ public final class Restoring {
 
     private Cluster suffer(World job) {
         Cluster cluster = new Cluster(job);
-        Janitor.employ(cluster, _ -> {});
+        employJanitor(cluster);
         strike(List.of(nemesisOf(cluster)));
         return cluster;
+    }
+
+    private void employJanitor(Cluster cluster) {
+        Janitor.employ(
+                cluster,
+                _ -> {},
+                lane -> retained.contains(cluster.world().input(lane).name().topic()) ? 0 : Long.MAX_VALUE);
     }
 
     private Nemesis nemesisOf(Cluster cluster) {
@@ -338,7 +351,7 @@ public final class Restoring {
     private Cluster resize(Cluster former, Sizes sizes) {
         List<Nemesis> both = new ArrayList<>(List.of(nemesisOf(former)));
         Resizer resizer = new Resizer(former, successor -> {
-            Janitor.employ(successor, _ -> {});
+            employJanitor(successor);
             both.subList(1, both.size()).clear();
             both.add(nemesisOf(successor));
         });

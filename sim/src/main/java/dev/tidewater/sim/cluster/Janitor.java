@@ -18,15 +18,16 @@ import dev.tidewater.sim.log.Stored;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /// Checks and collects checkpoints, and trims lanes, ledgers and sinks, as early as any coordinator, even a deposed
 /// one, says that it may. It sometimes acts on that word long afterwards.
 public final class Janitor {
     private final World world;
     private final Consumer<LaneId> onDeletion;
-    private final long mostTrimmed;
+    private final ToLongFunction<LaneId> mostTrimmed;
 
-    private Janitor(World world, Consumer<LaneId> onDeletion, long mostTrimmed) {
+    private Janitor(World world, Consumer<LaneId> onDeletion, ToLongFunction<LaneId> mostTrimmed) {
         this.mostTrimmed = mostTrimmed;
         this.world = world;
         this.onDeletion = onDeletion;
@@ -39,6 +40,11 @@ public final class Janitor {
 
     /// The same, with each lane's input retained from an offset on.
     public static void employ(Cluster cluster, Consumer<LaneId> onDeletion, long mostTrimmed) {
+        employ(cluster, onDeletion, _ -> mostTrimmed);
+    }
+
+    /// The same, with an offset that it asks for at each trim.
+    public static void employ(Cluster cluster, Consumer<LaneId> onDeletion, ToLongFunction<LaneId> mostTrimmed) {
         World world = cluster.world();
         Janitor janitor = new Janitor(world, onDeletion, mostTrimmed);
         world.scheduler()
@@ -56,7 +62,7 @@ public final class Janitor {
                 world.scheduler().after(world.network().delayNs(), () -> {
                     Swept swept = world.store().sweep(lane, needed, suspects.getOrDefault(lane, Set.of()));
                     long spareBefore = needs.onSwept(lane, needed, swept);
-                    trimInput(lane, Math.min(spareBefore, mostTrimmed), needs.keptFromMs(lane));
+                    trimInput(lane, Math.min(spareBefore, mostTrimmed.applyAsLong(lane)), needs.keptFromMs(lane));
                     onDeletion.accept(lane);
                 });
             }
