@@ -9,7 +9,6 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.log.SimPartition;
-import dev.tidewater.testing.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -94,9 +93,8 @@ class HoleTest {
         assertThat(scene.output()).containsExactly("first 1", "last 2", "new 3");
     }
 
-    /// Its ends were never recorded.
+    /// That release did not record its ends, so the leader has to find them.
     @Test
-    @KnownBug(id = "salvage-1", failsWith = "the hole that has grown")
     void unlessItGrows() {
         long from = acceptHoleAsAnEarlierRelease();
         scene.cluster.nodes().forEach(Node::kill);

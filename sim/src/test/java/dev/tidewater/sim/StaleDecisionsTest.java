@@ -23,6 +23,7 @@ import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.sim.cluster.Janitor;
+import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.testing.KnownBug;
 import java.util.ArrayList;
@@ -275,9 +276,37 @@ class StaleDecisionsTest {
     }
 
     @Test
-    @KnownBug(id = "brunt-2", failsWith = "the answers to a reject that was sent again at once")
     void alsoIfTheLossBeginsBeforeTheNextSeal() {
-        assertThat(standingAfterResending(false, 0, 0))
+        assertThat(standingAfterResending(false, 0, 0)).containsExactly("frail", "good");
+    }
+
+    /// The event has survived, but a hole has taken its cause.
+    @Test
+    void anEventBehindAHoleIsTriedAgain() {
+        try (Scene scene = scene(false)) {
+            scene.pass(70);
+            long from = scene.source.end();
+            scene.send("key", "bad");
+            scene.pass(1);
+            long to = scene.source.end();
+            scene.send("key", "frail");
+            scene.await(() -> rejected(scene) == 1);
+            scene.cluster.nodes().forEach(Node::kill);
+            isMended = true;
+            scene.source.loseBetween(from, to);
+            scene.cluster.nodes().forEach(Node::start);
+            scene.pass(30);
+            scene.acceptLosses();
+            scene.pass(20);
+
+            assertThat(scene.standing()).containsExactly("frail");
+        }
+    }
+
+    @Test
+    @KnownBug(id = "brunt-2", failsWith = "the answers to a reject that was sent again at once")
+    void alsoIfALaterStageHadRejectedIt() {
+        assertThat(standingAfterResending(true, 0, 0))
                 .as("the answers to a reject that was sent again at once")
                 .containsExactly("frail", "good");
     }

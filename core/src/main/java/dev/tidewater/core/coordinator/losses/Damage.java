@@ -58,6 +58,15 @@ record Damage(Layout layout, List<Sighting> losses, boolean followsUnknown, long
         return layout.tableLogs().stream().anyMatch(tableLog -> followsUnknown || hasGoneBack(tableLog));
     }
 
+    /// Whether all that a source's stage has lost is in one partition, and ends after an offset.
+    boolean liesBehind(Stage stage, Partition input, long offset) {
+        return !followsUnknown
+                && !hitsTables()
+                && losses.stream()
+                        .filter(lost -> stage.reads(lost.partition()))
+                        .allMatch(lost -> lost.partition().equals(input) && lost.landmark().offset() > offset);
+    }
+
     private boolean hits(Stage stage) {
         return losses.stream().anyMatch(lost -> stage.reads(lost.partition()));
     }

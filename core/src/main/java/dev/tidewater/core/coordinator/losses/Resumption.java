@@ -90,7 +90,7 @@ final class Resumption {
         this.versions = new LostVersions(
                 Stream.concat(upgrades.stream(), logbook.upgrades().stream()), presents.values(), presentMs);
         this.stale = new StaleDecisions(
-                damage.stillMissing(remains), PointBasis.decidedOnWholeInput(points, damage, remains));
+                damage.stillMissing(remains), PointBasis.decidedOnWholeInput(points, damage, remains), remains);
         // A replay has to decide again on rejections that are forgotten or stale, and can do so only after the seal.
         List<RestorePoint> usable = Stream.concat(
                         lookout.points().candidatesAfter(damage.losses()).stream(),

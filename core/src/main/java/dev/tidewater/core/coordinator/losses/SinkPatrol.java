@@ -42,6 +42,7 @@ final class SinkPatrol {
     private final Logbook logbook;
     private final MetHoles met;
     private final Supplier<Map<String, Long>> compactedToMs;
+    private final Supplier<Remains> remains;
     private final Every turns = new Every(TURN_MS);
     private final Deque<SinkWalk> walks = new ArrayDeque<>();
     private final Deque<SinkWalk> searches = new ArrayDeque<>();
@@ -55,7 +56,8 @@ final class SinkPatrol {
     private @Nullable List<BareOffsets> bare;
 
     /// @param compactedToMs see [FormerValues#demand]
-    SinkPatrol(CoordinatorContext context, Logbook logbook, MetHoles met, Supplier<Map<String, Long>> compactedToMs) {
+    SinkPatrol(CoordinatorContext context, Logbook logbook, MetHoles met, Supplier<Map<String, Long>> compactedToMs, Supplier<Remains> remains) {
+        this.remains = remains;
         this.compactedToMs = compactedToMs;
         this.context = context;
         this.logbook = logbook;
@@ -98,14 +100,14 @@ final class SinkPatrol {
                             Collectors.mapping(lost -> lost.landmark().offset(), Collectors.toList())))
                     .entrySet()
                     .stream()
-                    .map(each -> new BareOffsets(context.log(), each.getKey(), each.getValue()))
+                    .map(each -> new BareOffsets(remains.get(), each.getKey(), each.getValue()))
                     .toList());
         }
-        bare.forEach(BareOffsets::advance);
-        bare.stream()
-                .filter(BareOffsets::haveNoHole)
-                .forEach(each -> record(each.partition, logbook.holesIn(each.partition)));
-        bare.removeIf(BareOffsets::isOver);
+        bare.removeIf(each -> each.advance(holes -> widen(each.partition(), holes)));
+    }
+
+    private void widen(Partition partition, List<Offsets> holes) {
+        record(partition, Offsets.union(Stream.concat(holes.stream(), logbook.holesIn(partition).stream())));
     }
 
     private Stream<Partition> sinks() {
@@ -156,7 +158,7 @@ final class SinkPatrol {
         if (end != null && isUncharted(walk.sink)) {
             JobSpec spec = context.layout().spec();
             Offsets inherited = new Offsets(0, spec.format() < Formats.SIXTH ? end : spec.startOffset(walk.sink));
-            record(walk.sink, Offsets.union(Stream.concat(Stream.of(inherited), logbook.holesIn(walk.sink).stream())));
+            widen(walk.sink, List.of(inherited));
         }
     }
 
@@ -187,10 +189,7 @@ final class SinkPatrol {
 
     /// Ends the passes under way, whose offsets a loss may have outdated. The next ones begin as soon as they can.
     void abandon() {
-        if (bare != null) {
-            bare.forEach(BareOffsets::close);
-            bare = null;
-        }
+        bare = null;
         if (!walks.isEmpty()) {
             walks.forEach(SinkWalk::close);
             walks.clear();

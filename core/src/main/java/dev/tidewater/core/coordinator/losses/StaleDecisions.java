@@ -5,10 +5,12 @@ import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.ledger.Rejection;
 import dev.tidewater.core.ledger.StuckInput;
+import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.logbook.Seal;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.resize.Takeover;
 import java.util.List;
 import java.util.Set;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param damage only what is [Damage#stillMissing]
 /// @param sound these and their lanes' earlier ones were made on input that has all survived, and so they stay
-record StaleDecisions(Damage damage, List<Seal.Decided> sound) {
+record StaleDecisions(Damage damage, List<Seal.Decided> sound, Remains remains) {
     /// Whether there are any, so that the point serves only under its first seal.
     boolean existSince(RestorePoint point, Lane lane, Footing present) {
         Footing then = point.footing(lane.id());
@@ -60,7 +62,19 @@ record StaleDecisions(Damage damage, List<Seal.Decided> sound) {
                 .collect(Collectors.toSet());
         return each -> !staying.contains(each.input())
                 && each.input().timeMs() >= fromMs
-                && each.input().timeMs() > start.of(each.bin()).latestMs();
+                && each.input().timeMs() > start.of(each.bin()).latestMs()
+                && !precedesLoss(each, lane);
+    }
+
+    /// Whether an event has survived with all that came before it, although no seal may say so. That can be told only
+    /// in a lane that goes by its brokers' stamps, where a record that took a lost one's offset has a later stamp.
+    private boolean precedesLoss(Rejection decision, Lane lane) {
+        Stage stage = damage.layout().stage(lane.id().stage());
+        Partition input = stage.partition(lane.id().index());
+        return decision.offset() != Rejection.NO_OFFSET
+                && damage.layout().goesByStamps(stage)
+                && damage.liesBehind(stage, input, decision.offset())
+                && remains.stampMs(input, decision.offset()) == decision.input().timeMs();
     }
 
     /// A parked input could otherwise be skipped for a hang that no longer happens.
