@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.logbook.Loss;
 import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.testing.KnownBug;
@@ -84,6 +85,28 @@ class RestoreLossTest {
             scene.keepAtAnyCost();
             scene.replace();
             scene.demandRight();
+        }
+    }
+
+    /// The second hole comes before the restored job has read the sink.
+    @Test
+    void theJobPassesTheHolesThatWereAcceptedBeforeItsSavepointAndReportsOthers() throws IOException {
+        Partition sink = new Partition("counted", 0);
+        try (ResizeLossScene scene = new ResizeLossScene(2, 1_000)) {
+            scene.job().world().brokers().partition(sink).loseBetween(5, 6);
+            scene.await(() -> scene.problems().contains("counted-0 has lost records"));
+            assertThat(scene.accept(Recovery.GO_BACK)).isEmpty();
+            scene.passMs(10_000);
+            scene.replace();
+
+            scene.job().world().brokers().partition(sink).loseBetween(15, 16);
+            scene.passMs(15_000);
+
+            assertThat(requireNonNull(scene.job().leader()).losses())
+                    .extracting(Loss::offset)
+                    .containsExactly(15L);
+            assertThat(scene.accept(Recovery.GO_BACK)).isEmpty();
+            assertThat(scene.outcome().gaps()).containsExactly(sink);
         }
     }
 

@@ -203,6 +203,7 @@ public final class Leader {
                 () -> parkedBins.views().stream().anyMatch(StuckView::awaitsOperator),
                 this::recordStop,
                 losses::expected,
+                losses::withHoles,
                 losses::onFound,
                 context.log(),
                 clock);

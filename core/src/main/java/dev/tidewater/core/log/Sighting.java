@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /// @param ceilingMs null unless they do so because an operator has set their time back to this. That needs format 5.
 /// @param added whether nothing is lost, but the partition is the first that was added to a source. That needs
 ///     format 6.
-/// @param holes null unless it is an accepted loss. Every hole in the partition that lies within one of these ranges
-///     is then no news. Release 0.5.0 and earlier ones recorded none.
+/// @param holes null unless it is an accepted loss, or a savepoint's landmark of a sink. Every hole in the partition
+///     that lies within one of these ranges is then no news. Release 0.5.0 and earlier ones recorded none.
 /// @param reachedMs with a ceiling, the time of the lane that was furthest ahead. Those releases recorded none either.
 public record Sighting(
         Partition partition,

@@ -445,7 +445,15 @@ public record Handover(
         return new Logbook.Restored(
                 landmarks.stream()
                         .filter(seen -> taken.contains(seen.partition().topic()))
+                        .map(this::withoutOutdatedHoles)
                         .toList(),
                 rows);
+    }
+
+    /// A sink that may have lost output since the savepoint may have further holes.
+    private Sighting withoutOutdatedHoles(Sighting seen) {
+        return allowed.lostOutput().contains(seen.partition().topic())
+                ? new Sighting(seen.partition(), seen.landmark())
+                : seen;
     }
 }

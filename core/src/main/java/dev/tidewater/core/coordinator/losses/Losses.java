@@ -397,6 +397,11 @@ public final class Losses {
         ready().onLoss(lost, ready().logbook().acceptances());
     }
 
+    /// See [SinkPatrol#withHoles].
+    public Sighting withHoles(Sighting last) {
+        return ready().patrol().withHoles(last);
+    }
+
     /// See [Logbook#expected]. It must not be called while any lane is held.
     public List<Sighting> expected() {
         return ready().logbook().expected();

@@ -30,7 +30,8 @@ import org.slf4j.LoggerFactory;
 /// one it reads only what follows the oldest restore point, since Kafka may have compacted the rest.
 ///
 /// A sink may have holes from before any patrol of this job. So all output of an earlier job or release counts as an
-/// accepted hole at first, and each whole pass narrows what is accepted to the holes that are there.
+/// accepted hole at first, unless a final savepoint has that job's holes. Each whole pass narrows what is accepted to
+/// the holes that are there.
 final class SinkPatrol {
     private static final Logger LOG = LoggerFactory.getLogger(SinkPatrol.class);
     private static final long TURN_MS = 500;
@@ -158,8 +159,28 @@ final class SinkPatrol {
         if (end != null && isUncharted(walk.sink)) {
             JobSpec spec = context.layout().spec();
             Offsets inherited = new Offsets(0, spec.format() < Formats.SIXTH ? end : spec.startOffset(walk.sink));
-            widen(walk.sink, List.of(inherited));
+            widen(walk.sink, mayHaveHoles(walk.sink, inherited));
         }
+    }
+
+    /// All of the inherited output, unless the savepoint says where the holes before its landmark are.
+    private List<Offsets> mayHaveHoles(Partition sink, Offsets inherited) {
+        Logbook.Restored start = logbook.restored();
+        for (Sighting last : start == null || isCompacted(sink) ? List.<Sighting>of() : start.landmarks()) {
+            if (last.partition().equals(sink) && last.holes() != null) {
+                Offsets later = new Offsets(last.landmark().offset() + 1, inherited.to());
+                return Stream.concat(last.holes().stream(), Stream.of(later)).toList();
+            }
+        }
+        return List.of(inherited);
+    }
+
+    /// Adds a plain sink's accepted holes to a savepoint's landmark of it, so that a restored job excuses no others.
+    Sighting withHoles(Sighting last) {
+        Partition partition = last.partition();
+        return sinks().anyMatch(partition::equals) && !isUncharted(partition) && !isCompacted(partition)
+                ? last.covering(logbook.holesIn(partition))
+                : last;
     }
 
     /// A pass over a compacted sink does not meet every hole.

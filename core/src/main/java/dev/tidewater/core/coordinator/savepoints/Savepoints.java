@@ -36,6 +36,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -71,6 +72,7 @@ public final class Savepoints {
     /// Gives the logbook's landmarks.
     private final Supplier<List<Sighting>> expected;
     /// Told of what a survey finds lost, which the job may not have noticed.
+    private final UnaryOperator<Sighting> withHoles;
     private final Consumer<Sighting> onLoss;
 
     /// With the changes that the ledger does not show yet.
@@ -95,11 +97,13 @@ public final class Savepoints {
             BooleanSupplier isAnyParked,
             LongPredicate recordStop,
             Supplier<List<Sighting>> expected,
+            UnaryOperator<Sighting> withHoles,
             Consumer<Sighting> onLoss,
             Log log,
             Clock clock) {
         this.recordStop = recordStop;
         this.expected = expected;
+        this.withHoles = withHoles;
         this.onLoss = onLoss;
         this.ledger = ledger;
         this.lanes = new SavingLanes(ledger.layout(), log, lanes);
@@ -406,7 +410,7 @@ public final class Savepoints {
             lanes.surveyedLosses().forEach(onLoss);
             fail(run, found.flaw());
         } else {
-            change(book.attempting(attempt.with(found.landmarks())).with(run.sealing(result)));
+            change(book.attempting(attempt.with(found.landmarks().stream().map(withHoles).toList())).with(run.sealing(result)));
         }
     }
 
