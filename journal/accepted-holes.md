@@ -13,5 +13,5 @@ A hole passes if it lies within a recorded range. The job goes back to before th
 
 A partition has at most 32 ranges. If it has more holes, or has several and the search did not end, one range reaches from its first hole to its end. Each whole pass of the patrol then narrows the ranges to the holes that are there, unless those are more than 32.
 
-A job from an earlier release, and a restored job, know nothing of their sinks' past. They begin with one range over all inherited output, which the first pass narrows likewise. A hole that arises there before the patrol has read its place is only logged.
+A job from an earlier release, and one that was restored from a savepoint [without ranges](bugs/salvage-2.md), know nothing of their sinks' past. They begin with one range over all inherited output, which the first pass narrows likewise. A hole that arises there before the patrol has read its place is only logged.
 Halting for such holes would stop healthy jobs on the day of their upgrade, for output that consumers may have read long ago.

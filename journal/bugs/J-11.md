@@ -8,6 +8,9 @@
 - **Option not built.** A ferry could record its readers' landmarks with its progress. But it may end between a copy and that record, and an offline savepoint has no ferry to wait for.
 - **Cost.** The survey reads up to 65,536 offsets at the end of each bridged lane. In a final savepoint, each `Saved` waits for two questions to each sink.
 - **Still open.** A sink loses a record within the seconds before the leader has stored a landmark behind it, its owner has ended, and so has the leader before the bin is saved. The same holds for the original of a copy from further back than the survey reads.
-  This was first called a limit, and it is none. The successor's cut in the ledger counts the record, so what is left differs from every run without a loss. No fix has been tried, and two are left:
-  a cut or a mark could carry the landmark of the last batch that it counts, or a savepoint could read each sink from the checkpoints on and compare the ordinals with the counts. The first changes the ledger's records and every handoff, and the second reads minutes of output.
+  This was first called a limit, and it is none. The successor's cut in the ledger counts the record, so what is left differs from every run without a loss.
+- **A failed attempt.** A takeover's `Scanned` carried the landmark of each sink's batch before the fence. The lane's ledger kept the latest until an acceptance, and the savepoint's survey looked for them. The test below then passed.
+  But the savepoint still did not fail if the worker ended along with the leader, as it does in a power cut. The next takeover replaces the landmarks with those of the sink after the loss.
+  So each takeover would have to prove the earlier landmarks first, and summaries, handoffs, stops and marks would need landmarks too. That would be a second logbook on the path of every move, and the attempt was dropped.
+- **Not tried.** A savepoint could read each sink from the checkpoints on, and compare the ordinals with the counts. That reads minutes of output.
 - **Tests.** `SavepointsTest.aSavepointFailsIfABridgedTopicOrASinkHasLostItsLastRecord` and `aSavepointFailsIfASinkHasLostTheLastRecordOfAnEarlierOwner`. `soDoesItIfTheRecordIsLostBeforeItsBinIsSaved` is expected to fail.

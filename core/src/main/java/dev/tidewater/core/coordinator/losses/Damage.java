@@ -64,7 +64,8 @@ record Damage(Layout layout, List<Sighting> losses, boolean followsUnknown, long
                 && !hitsTables()
                 && losses.stream()
                         .filter(lost -> stage.reads(lost.partition()))
-                        .allMatch(lost -> lost.partition().equals(input) && lost.landmark().offset() > offset);
+                        .allMatch(lost -> lost.partition().equals(input)
+                                && lost.landmark().offset() > offset);
     }
 
     private boolean hits(Stage stage) {

@@ -98,7 +98,8 @@ final class Lookout {
         this.lineage = new Lineage(context, logbook);
         this.added = new AddedLanes(context, lanes);
         this.holes = new MetHoles(context.log(), logbook, this::onHole);
-        this.patrol = new SinkPatrol(context, logbook, holes, this::compactedToMs, () -> new Remains(context.log(), points()));
+        this.patrol = new SinkPatrol(
+                context, logbook, holes, this::compactedToMs, () -> new Remains(context.log(), points()));
         this.replacements = new Replacements(context, lanes, logbook);
         this.held = new LinkedHashSet<>(lanes);
         List<Sighting> expected = logbook.expected();

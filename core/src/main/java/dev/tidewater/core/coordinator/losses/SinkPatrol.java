@@ -57,7 +57,12 @@ final class SinkPatrol {
     private @Nullable List<BareOffsets> bare;
 
     /// @param compactedToMs see [FormerValues#demand]
-    SinkPatrol(CoordinatorContext context, Logbook logbook, MetHoles met, Supplier<Map<String, Long>> compactedToMs, Supplier<Remains> remains) {
+    SinkPatrol(
+            CoordinatorContext context,
+            Logbook logbook,
+            MetHoles met,
+            Supplier<Map<String, Long>> compactedToMs,
+            Supplier<Remains> remains) {
         this.remains = remains;
         this.compactedToMs = compactedToMs;
         this.context = context;

@@ -410,7 +410,9 @@ public final class Savepoints {
             lanes.surveyedLosses().forEach(onLoss);
             fail(run, found.flaw());
         } else {
-            change(book.attempting(attempt.with(found.landmarks().stream().map(withHoles).toList())).with(run.sealing(result)));
+            change(book.attempting(attempt.with(
+                            found.landmarks().stream().map(withHoles).toList()))
+                    .with(run.sealing(result)));
         }
     }
 
