@@ -426,3 +426,19 @@ One gap is left. `JobRestoreTest` passes if a restore leaves out the changes tha
 | J-51 | `StarvedWorkersTest` | **Tightened.** Its first form fails only because nobody is evicted. A second case cuts off three workers, and demands even shares after at least two evictions. |
 | J-51 | `PacerTest` | Its mechanism is gone. |
 | J-51 | `SecuredClusterTest`, `OwnJobTest`, `relay`, and the wipe in `all-faults.py` | **Still looser,** and not run. The first two would race with a real cluster, and fail now and then. |
+
+## The outside check of all faults, for 0.6.0
+
+`all-faults.py` had not run since 0.5.0. Four seeds failed at e024d987, and a model that had written none of the engine judged them by the manual and the clients' true clock. The checker was wrong each time.
+
+| Seeds | What showed | Cause | What replaces it |
+|---|---|---|---|
+| 99004, 97001 | The run could not be made. | The script walked through a broker's folders while a restore deleted topics. | It lists only the folders' names. |
+| 99003 | 1,041 scores were repeated. | The manual now has a key's later records [follow once more](order-of-repeats.md). Each of these came after an earlier output of its key had been sent again, and `accept-loss` had listed it. | Any other repeat still fails. Standing records are now compared in the order of their offsets, where it was that of their ordinals. |
+| 99003, 99005 | 34,909 events counted at times that nothing in their lanes gave. | Those were corrected timestamps of a wrong broker. None was over 0.7 s before its event was sent, or over 0.2 s after it was acknowledged. | Such a time must equal a timestamp less the error that the lane records for it. It must also lie within the former 10 s of the true clock, now on both sides. |
+
+Seed 99003 repeated scores from before its loss because 144 surviving events counted up to 6 ms earlier in the replay, all while a broker's clock was eight days behind.
+After a loss of input, a lane passes over its former copies, so their corrected timestamps no longer move its time. We read that in the code, and did not reproduce it apart.
+The former answers were listed as abandoned, and the standing ones equal the model's.
+
+The checker also lacked the header's incarnation, the counts' `abandoned` lists, and a resize that a loss undoes. It has them now, and `DoctorVerdict` plants eight more faults.

@@ -49,6 +49,51 @@ class DoctorVerdict {
         whatStands();
         var record = Verdict.Record.read(folder);
         if (!record.layouts().isEmpty() && !record.savepoints().isEmpty()) acrossLayouts();
+        whatIsExcused();
+    }
+
+    /// The manual allows some repeats, corrected timestamps and undone resizes. A record need not have any of those.
+    void whatIsExcused() throws IOException {
+        expect(Check.Claim.EQUALS_REFERENCE, "a later owner's repeat that no key's order needs", run -> {
+            Row score = last(run, Row.SCORES);
+            byte[] header = score.header().clone();
+            int at = 0;
+            for (int numbers = 0; numbers < 3; ) numbers += header[++at] >= 0 ? 1 : 0;
+            header[at]++;
+            run.log().add(moved(score, score.offset() + 1, header));
+        });
+        expect(Check.Claim.EQUALS_REFERENCE, "a key's standing records in reverse order", run -> {
+            Row score = last(run, Row.SCORES);
+            run.log().replaceAll(row -> row.log().equals(score.log()) && Arrays.equals(row.key(), score.key())
+                    ? moved(row, -row.offset(), row.header()) : row);
+        });
+        if (clean.check.counts.containsKey("outputs repeated to keep their key's order")) {
+            expect(Check.Claim.LOSSES_TOLD, "repeats that are not listed",
+                    run -> run.losses().forEach(loss -> loss.withObject("/outcome").remove("repeated")));
+        }
+        if (clean.check.counts.containsKey("inputs that counted at a corrected timestamp")) {
+            expect(Check.Claim.TRUE_TIMES, "a correction that is a millisecond off", run -> run.log().replaceAll(row ->
+                    row.control() && row.value() != null && row.value()[0] == Times.RULING ? row.at(row.timestampMs() + 1) : row));
+            expect(Check.Claim.TRUE_TIMES, "a correction to long after the acknowledgement", run -> run.sent().replaceAll(r -> new Row(
+                    r.topic(), r.partition(), r.offset(), r.timestampMs(), r.seenUs() - 11_000_000, r.key(), r.value(), r.header(), r.control())));
+        }
+        if (Verdict.incarnation(clean.standing.getLast()) > 0) {
+            expect(Check.Claim.ONE_OWNER, "an output of another incarnation", run -> {
+                byte[] header = last(run, Row.ALERTS).header();
+                header[header.length - 1]++;
+            });
+        }
+        if (clean.check.counts.containsKey("resizes undone")) {
+            expect(Check.Claim.LOSSES_TOLD, "an undone layout with no counts",
+                    run -> run.counts().removeIf(count -> Check.number(count, "incarnation") != run.lastIncarnation()));
+            expect(Check.Claim.LOSSES_TOLD, "an undone layout whose output stands", run -> run.counts().stream()
+                    .filter(count -> Check.number(count, "incarnation") != run.lastIncarnation())
+                    .forEach(count -> ((ObjectNode) count).put("count", 1)));
+        }
+    }
+
+    static Row moved(Row r, long offset, byte[] header) {
+        return new Row(r.topic(), r.partition(), offset, r.timestampMs(), r.seenUs(), r.key(), r.value(), header, r.control());
     }
 
     void acrossLayouts() throws IOException {

@@ -5,16 +5,22 @@ import module java.base;
 final class Times {
     /// A timestamp may be five seconds later than the agreed time, and that may follow a broker as far.
     static final long AHEAD_MS = 10_000;
-    static final byte RULING = 11;
+    static final byte RULING = 11, CORRECTION = 21;
+    /// A former layout may go on asking for rulings for so long, and its successor need not heed them.
+    static final long OVERLAP_MS = 60_000;
+
+    /// What a control record says: the timestamps between two offsets are `errorMs` ahead, and had come by `timeMs`.
+    private record Measure(long from, long before, long errorMs, long timeMs) {}
 
     private final Check check;
     private final Map<Long, Long> scoredMs = new HashMap<>();
     private final Map<Long, Long> acknowledgedMs = new HashMap<>();
-    /// For each lane, the first offset of each timestamp.
-    private final Map<Integer, Map<Long, Long>> stamps = new HashMap<>();
+    /// For each lane, the offsets of each timestamp, in order.
+    private final Map<Integer, Map<Long, List<Long>>> stamps = new HashMap<>();
+    private final Map<Integer, List<Measure>> measures = new HashMap<>();
     private final Map<Integer, Set<Long>> rulingsMs = new HashMap<>();
 
-    Times(List<Row> input, List<Row> sent, List<Row> live, List<Row> output, Check check) {
+    Times(List<Row> input, List<Row> sent, List<Row> live, List<Row> output, List<Long> layoutsMs, Check check) {
         this.check = check;
         for (Row row : output) {
             if (row.topic().equals(Row.SCORES)) scoredMs.put((long) Model.fields(row)[0], (long) Model.fields(row)[1]);
@@ -24,11 +30,24 @@ final class Times {
                 acknowledgedMs.put(event.seq, ack.seenUs() / 1000);
             }
         }
+        var ruledTo = new HashMap<Integer, Long>();
         for (Row row : input) {
-            stamps.computeIfAbsent(row.partition(), _ -> new HashMap<>()).putIfAbsent(row.timestampMs(), row.offset());
+            stamps.computeIfAbsent(row.partition(), _ -> new HashMap<>())
+                    .computeIfAbsent(row.timestampMs(), _ -> new ArrayList<>(1)).add(row.offset());
             var rulings = rulingsMs.computeIfAbsent(row.partition(), _ -> new HashSet<>());
-            if (row.control() && row.value() != null && row.value()[0] == RULING) {
-                rulings.add(Check.numbers(row.value(), RULING, 1)[0]);
+            var measured = measures.computeIfAbsent(row.partition(), _ -> new ArrayList<>());
+            int kind = row.control() && row.value() != null ? row.value()[0] : 0;
+            if (kind == RULING) {
+                long[] said = Check.numbers(row.value(), RULING, 2);
+                long timeMs = said[0], before = said[1];
+                rulings.add(timeMs);
+                measured.add(new Measure(ruledTo.getOrDefault(row.partition(), 0L), before, row.timestampMs() - timeMs, timeMs));
+                if (layoutsMs.stream().noneMatch(fromMs -> fromMs - AHEAD_MS <= timeMs && timeMs <= fromMs + OVERLAP_MS)) {
+                    ruledTo.merge(row.partition(), before, Math::max);
+                }
+            } else if (kind == CORRECTION) {
+                long[] said = Check.numbers(row.value(), CORRECTION, 4);
+                measured.add(new Measure(said[1], said[2], said[3] - said[0], said[0]));
             }
         }
         for (Row row : live) {
@@ -67,8 +86,19 @@ final class Times {
         if (timeMs < stampMs && stampMs <= acknowledgedMs.getOrDefault(event.seq, 0L)) return "before its sound timestamp";
         if (timeMs < Math.min(stampMs, event.sentUs / 1000 - AHEAD_MS)) return "long before it was sent";
         if (rulingsMs.get(row.partition()).contains(timeMs)) return null;
-        Long offset = stamps.get(row.partition()).get(timeMs);
-        if (offset == null) return "which nothing in its lane gives";
-        return timeMs > stampMs && offset > row.offset() ? "which its lane had not reached" : null;
+        var offsets = stamps.get(row.partition()).get(timeMs);
+        if (offsets != null && (timeMs <= stampMs || offsets.getFirst() <= row.offset())) return null;
+        if (!isCorrected(row, timeMs)) return offsets == null ? "which nothing in its lane gives" : "which its lane had not reached";
+        check.count("inputs that counted at a corrected timestamp");
+        boolean arrived = event.sentUs / 1000 - AHEAD_MS <= timeMs && timeMs - AHEAD_MS <= acknowledgedMs.getOrDefault(event.seq, timeMs);
+        return arrived ? null : "which is not about when it arrived";
+    }
+
+    /// Whether this record or an earlier one of its lane has that time, once the error that was measured for it is off.
+    private boolean isCorrected(Row row, long timeMs) {
+        return measures.get(row.partition()).stream().filter(measure -> Math.abs(measure.errorMs) > Verdict.FOLLOWED_MS)
+                .anyMatch(measure -> timeMs == measure.timeMs && measure.from <= row.offset()
+                        || timeMs < measure.timeMs && stamps.get(row.partition()).getOrDefault(timeMs + measure.errorMs, List.of()).stream()
+                                .anyMatch(offset -> measure.from <= offset && offset < measure.before && offset <= row.offset()));
     }
 }

@@ -22,25 +22,33 @@ final class Verdict {
         }
     }
 
+    /// `layouts` are those after the first, without the resizes that a loss has `undone`.
     record Record(List<Row> sent, List<Row> live, List<Row> log, List<JsonNode> owners, List<JsonNode> moves,
             List<JsonNode> losses, List<JsonNode> counts, List<Damage> damage, List<JsonNode> clocks,
-            List<JsonNode> handovers, List<JsonNode> layouts, List<JsonNode> savepoints, JsonNode job) {
+            List<JsonNode> handovers, List<JsonNode> layouts, List<JsonNode> undone, List<JsonNode> savepoints, JsonNode job) {
         static Record read(Path folder) throws IOException {
             var sent = Row.read(folder.resolve("sent"));
             sent.addAll(Row.read(folder.resolve("sent-rdkafka")));
             sent.sort(Comparator.comparingLong(Row::seenUs));
+            var layouts = Check.json(folder.resolve("layouts"));
+            List<JsonNode> undone = Files.exists(folder.resolve("undone")) ? Check.json(folder.resolve("undone")) : List.of();
+            layouts.removeAll(undone);
             return new Record(sent, Row.read(folder.resolve("live")),
                     Row.read(folder.resolve("log")), Check.json(folder.resolve("owners")),
                     Check.json(folder.resolve("moves")), Check.json(folder.resolve("losses")), Check.json(folder.resolve("counts")),
                     new ArrayList<>(Check.json(folder.resolve("damage")).stream().map(Damage::of).toList()),
                     Check.json(folder.resolve("clocks")), Check.handovers(folder),
-                    Check.json(folder.resolve("layouts")), Check.json(folder.resolve("savepoints")),
+                    layouts, undone, Check.json(folder.resolve("savepoints")),
                     Check.json(folder.resolve("job")).getFirst());
         }
 
         /// A partition of the last layout's ledger. The first is the cluster's, and the lanes' follow.
         String ledger(long partition) {
             return "fleet.ledger" + (layouts.isEmpty() ? "" : layouts.getLast().get("suffix").asText()) + "-" + partition;
+        }
+
+        long lastIncarnation() {
+            return layouts.isEmpty() ? 0 : incarnation(layouts.getLast());
         }
     }
 
@@ -74,15 +82,18 @@ final class Verdict {
         live();
         losses();
         var output = run.log.stream().filter(row -> !row.topic().equals(Row.INPUT)).toList();
-        var layouts = byLayout(output);
+        var layouts = byLayout(withoutUndone(output));
         for (var former : layouts.subList(0, run.layouts.size())) {
             check.sequences(former);
             check.homes.clear();
             standing.addAll(former);
         }
-        standing.addAll(standing(layouts.getLast()));
+        standing.addAll(standing(layouts.getLast(), run.lastIncarnation()));
+        // A consumer gets each key's standing records in the order of their offsets.
+        standing.sort(Comparator.comparingLong(Row::offset));
 
-        var timed = new Times(input, run.sent, run.live, standing, check).date(events);
+        var layoutsMs = Stream.concat(run.layouts.stream(), run.undone.stream()).map(each -> Check.number(each, "fromMs")).toList();
+        var timed = new Times(input, run.sent, run.live, standing, layoutsMs, check).date(events);
         Predicate<Row> refused = refused(timed);
         var model = new Model(timed, LastingClients.LANES, refused, new Versions(List.of(), timed, LastingClients.LANES));
         events.stream().filter(refused).forEach(row -> model.rejects.add(row.content()));
@@ -109,6 +120,29 @@ final class Verdict {
         return row -> places.contains(row.place());
     }
 
+    /// Only a loss of input or output undoes a resize. The counts then have to abandon all that its layout has sent,
+    /// and it sends nothing once the former layout has passed the takeover.
+    private List<Row> withoutUndone(List<Row> output) {
+        var left = new ArrayList<>(output);
+        for (JsonNode layout : run.undone) {
+            check.count("resizes undone");
+            if (Row.TOPICS.stream().noneMatch(this::damaged)) check.fail(Check.Claim.LOSSES_TOLD, "undone for no reason: " + layout);
+            var passed = new HashSet<String>();
+            for (Row row : output) {
+                if (incarnation(row) == incarnation(layout)) {
+                    if (passed.contains(row.log())) check.fail(Check.Claim.ONE_OWNER, "an undone layout sent " + row);
+                } else if (incarnation(row) < incarnation(layout) && Check.Position.of(row).timeMs() >= Check.number(layout, "fromMs")) {
+                    passed.add(row.log());
+                }
+            }
+            Predicate<Row> isOwn = row -> incarnation(row) == incarnation(layout);
+            standing(output.stream().filter(isOwn).toList(), incarnation(layout))
+                    .forEach(row -> check.fail(Check.Claim.LOSSES_TOLD, "an undone layout's output stands: " + row));
+            left.removeIf(isOwn);
+        }
+        return left;
+    }
+
     /// Each restore and resize begins a layout, which has the output from its time on. No earlier one sends after it.
     private List<List<Row>> byLayout(List<Row> output) {
         var layouts = Stream.<List<Row>>generate(ArrayList::new).limit(run.layouts.size() + 1).toList();
@@ -117,13 +151,29 @@ final class Verdict {
             var at = Check.Position.of(row);
             // A record with no key is rejected at once, at its lane's time. A new layout's lanes begin a millisecond early.
             int next = layoutAt(at.timeMs() + 1);
-            boolean early = !row.hasGoodKey() && (at.ordinal() == 0 || latest.getOrDefault(row.log(), 0) == next);
-            int layout = early ? next : layoutAt(at.timeMs());
+            int layout = !row.hasGoodKey() && incarnation(row) == incarnationOf(next) ? next : layoutAt(at.timeMs());
+            if (incarnation(row) != incarnationOf(layout)) check.fail(Check.Claim.ONE_OWNER, "not of layout " + layout + ": " + row);
             if (latest.merge(row.log(), layout, Math::max) > layout) check.fail(Check.Claim.ONE_OWNER, "a former layout sent " + row);
             layouts.get(layout).add(row);
             check.count("outputs of layout " + layout);
         }
         return layouts;
+    }
+
+    private long incarnationOf(int layout) {
+        return layout == 0 ? 0 : incarnation(run.layouts.get(layout - 1));
+    }
+
+    static long incarnation(JsonNode layout) {
+        return Long.parseLong(layout.get("suffix").asText().substring(1));
+    }
+
+    /// It follows the header's five numbers and its digest of four bytes, unless it is 0.
+    static long incarnation(Row output) {
+        byte[] header = output.header();
+        int at = 1;
+        for (int numbers = 0; numbers < 5; at++) numbers += header[at] >= 0 ? 1 : 0;
+        return header.length == at + 4 ? 0 : Check.numbers(Arrays.copyOfRange(header, at + 3, header.length), header[at + 3], 1)[0];
     }
 
     private int layoutAt(long timeMs) {
@@ -221,13 +271,16 @@ final class Verdict {
         }
     }
 
-    /// What stands by the manual's rule: the last record with each ordinal of a bin, if that is below the bin's count.
-    /// Only a later owner may replace a record, and only by another. Only a sink that has lost records may have a gap.
-    private List<Row> standing(List<Row> output) {
+    /// What stands by the manual's rule: of one incarnation, the last record with each ordinal of a bin, if that is
+    /// below the bin's count and not named as abandoned. Only a later owner may replace a record, and only by another,
+    /// unless an earlier output of its key has come behind it. Only a sink that has lost records may have a gap.
+    private List<Row> standing(List<Row> output, long incarnation) {
         var channels = new HashMap<Check.Channel, TreeMap<Long, Row>>();
         var latest = new HashMap<Check.Channel, Check.Position>();
-        var ranges = run.losses.stream().filter(loss -> loss.get("topic").asText().equals(Row.INPUT))
+        var byKey = new HashMap<List<?>, List<Row>>();
+        var ranges = run.losses.stream().filter(loss -> !run.undone.isEmpty() || loss.get("topic").asText().equals(Row.INPUT))
                 .flatMap(loss -> loss.at("/outcome/abandoned").valueStream()).distinct().toList();
+        var repeatable = run.losses.stream().flatMap(loss -> loss.at("/outcome/repeated").valueStream()).distinct().toList();
         for (Row row : output) {
             var at = Check.Position.of(row);
             var channel = new Check.Channel(row.log(), at.bin());
@@ -238,23 +291,28 @@ final class Verdict {
                     check.fail(Check.Claim.EQUALS_REFERENCE, at + " follows " + before + ": " + row);
                 }
             }
+            var ofKey = byKey.computeIfAbsent(List.of(channel, Arrays.toString(row.key())), _ -> new ArrayList<>());
             if (rows.get(at.ordinal()) instanceof Row earlier) {
-                if (earlier.sameContent(row) && Check.Position.of(earlier).timeMs() == at.timeMs()) {
+                if (!earlier.sameContent(row) || Check.Position.of(earlier).timeMs() != at.timeMs()) abandon(earlier, ranges);
+                else if (ofKey.reversed().stream().takeWhile(since -> since.offset() > earlier.offset())
+                        .noneMatch(since -> Check.Position.of(since).ordinal() < at.ordinal())) {
                     check.fail(Check.Claim.EQUALS_REFERENCE, row + " repeats " + earlier);
-                }
-                abandon(earlier, ranges);
+                } else if (isIn(repeatable, earlier)) check.count("outputs repeated to keep their key's order");
+                else check.fail(Check.Claim.LOSSES_TOLD, "repeated, but not listed: " + earlier);
             } else if (at.ordinal() != rows.size() && !damaged(row.log())) {
                 check.fail(Check.Claim.EQUALS_REFERENCE, at + " is out of order: " + row);
             } else if (rows.higherKey(at.ordinal()) != null) check.count("outputs sent again behind later ones");
             rows.put(at.ordinal(), row);
+            ofKey.add(row);
         }
         if (run.damage.isEmpty()) return channels.values().stream().flatMap(rows -> rows.values().stream()).toList();
         var standing = new ArrayList<Row>();
         for (JsonNode told : run.counts) {
+            if (Check.number(told, "incarnation") != incarnation) continue;
             var rows = Objects.requireNonNullElse(channels.remove(channel(told)), new TreeMap<Long, Row>());
             long count = Check.number(told, "count");
             if (rows.headMap(count).size() != count) check.fail(Check.Claim.EQUALS_REFERENCE, "ordinals are missing below " + told);
-            standing.addAll(rows.headMap(count).values());
+            rows.headMap(count).values().stream().filter(row -> !isNamed(told, Check.Position.of(row))).forEach(standing::add);
             for (Row row : rows.tailMap(count).values()) {
                 check.count("outputs beyond their bin's count");
                 if (Check.Position.of(row).timeMs() < Check.number(told, "reachedMs")) abandon(row, ranges);
@@ -265,16 +323,24 @@ final class Verdict {
         return standing;
     }
 
+    private static boolean isNamed(JsonNode count, Check.Position at) {
+        return count.path("abandoned").valueStream().anyMatch(entry -> at.generation() <= Check.number(entry, "generation")
+                && Check.number(entry, "fromOrdinal") <= at.ordinal() && at.ordinal() < Check.number(entry, "toOrdinal"));
+    }
+
     static Check.Channel channel(JsonNode count) {
         return new Check.Channel(count.get("topic").asText() + "-" + count.get("partition"), Check.Bin.of(count));
     }
 
     private void abandon(Row row, List<JsonNode> ranges) {
         check.count("outputs abandoned");
-        boolean listed = ranges.stream().anyMatch(range ->
+        if (!isIn(ranges, row)) check.fail(Check.Claim.LOSSES_TOLD, "abandoned, but not listed for a loss of input: " + row);
+    }
+
+    private static boolean isIn(List<JsonNode> ranges, Row row) {
+        return ranges.stream().anyMatch(range ->
                 row.log().equals(range.at("/sink/topic").asText() + "-" + range.at("/sink/index"))
                         && range.at("/offsets/from").asLong() <= row.offset() && row.offset() < range.at("/offsets/to").asLong());
-        if (!listed) check.fail(Check.Claim.LOSSES_TOLD, "abandoned, but not listed for a loss of input: " + row);
     }
 
     /// The history agrees with each output's header. Going back leaves only two things open: when the tenure that it
@@ -321,8 +387,8 @@ final class Verdict {
     private Check.Position heard(Damage damage, Check.Bin bin) {
         var order = Comparator.comparingLong(Check.Position::generation).thenComparingLong(Check.Position::timeMs);
         return heard.computeIfAbsent(damage, _ -> run.live.stream()
-                        .filter(row -> !row.topic().equals(Row.INPUT) && row.seenUs() / 1000 < damage.fromMs).map(Check.Position::of)
-                        .filter(at -> layoutAt(at.timeMs()) == run.layouts.size())
+                        .filter(row -> !row.topic().equals(Row.INPUT) && row.seenUs() / 1000 < damage.fromMs)
+                        .filter(row -> incarnation(row) == run.lastIncarnation()).map(Check.Position::of)
                         .collect(Collectors.toMap(Check.Position::bin, at -> at, BinaryOperator.maxBy(order))))
                 .getOrDefault(bin, new Check.Position(bin, 0, 0, 0));
     }

@@ -24,7 +24,7 @@ LOSSES = {
     "all": [],
     "source": [f"fleet.telemetry-{i}" for i in range(4)],
     "sink": [f"fleet.scores-{i}" for i in range(4)],
-    "exchange": ["fleet.exchange.*{}-0", "fleet.exchange.*{}-1"],
+    "exchange": ["fleet.exchange.*[a-z]{}-0", "fleet.exchange.*[a-z]{}-1"],
     "ledger": [f"fleet.ledger{{}}-{i}" for i in range(5)],
     "plans": ["fleet.ledger{}-0"],
 }
@@ -62,6 +62,8 @@ class Run:
         self.cluster = Cluster(args.release, folder / "cluster", settings | dict(s.split("=", 1) for s in args.set))
         self.over, self.problems, self.counts = threading.Event(), [], Counter()
         self.phase, self.plans, self.suffix = "with no loss", {}, ""
+        # The layouts after the first, and what the job had before each resize.
+        self.layouts, self.former = [], []
         self.lanes, self.bins, self.calmed, self.living = 4, 128, False, bool(args.life)
         self.pool, self.tasks = ThreadPoolExecutor(16), []
         # A node has one crash at a time, and so have the brokers together.
@@ -262,6 +264,7 @@ class Run:
             if not self.waited_for(lambda: self.answered_ms() > accepted_ms):
                 return self.problems.append(f"the replay after the loss ({kind}) did not end")
             self.say("the replay has ended")
+            life.note_undoing(self)
             self.phase = "with no loss"
             first.result(), again.result()
 
@@ -285,7 +288,7 @@ class Run:
         home = self.cluster.folder
         patterns = rng.sample(LOSSES[kind], min(len(LOSSES[kind]), rng.choice([1, 2]))) if LOSSES[kind] else []
         patterns = [pattern.format(self.suffix) for pattern in patterns]
-        paths = [path for name in BROKERS for pattern in patterns for path in (home / name).rglob(pattern)]
+        paths = [path for name in BROKERS for pattern in patterns for path in (home / name / "data").glob(pattern)]
         paths = paths if patterns else [home / name for name in BROKERS]
         from_ms = now_ms()
         self.copy(BROKERS, {path: home / f"backup-{i}" for i, path in enumerate(paths)})
@@ -360,7 +363,7 @@ class Run:
         if not wait_for(self.settled, PATIENCE):
             raise RuntimeError("the job did not start")
         self.note("job", {"partitioning": self.partitioning, "retentionSeconds": args.retention})
-        for file in "damage", "clocks", "layouts", "savepoints":
+        for file in "damage", "clocks", "layouts", "undone", "savepoints":
             self.note(file)
         self.note("answered", 0)
         with open(self.folder / "clients.log", "w") as log:

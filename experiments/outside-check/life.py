@@ -83,6 +83,7 @@ def resize(run, lanes, bins):
         if until("a resize to be cancelled", cancelled) == "FAILED":
             raise
         run.problems.append(str(late))
+    run.former.append((run.lanes, run.bins, run.suffix, dict(run.plans)))
     run.plans.clear()
     run.aside(run.try_crash, rng, "kill", rng.choice(["worker", "leader"]))
     outlast(run, "a resize to end", lambda: reached("DONE"))
@@ -93,15 +94,31 @@ def resize(run, lanes, bins):
 
 def note_layout(run, from_ms):
     """The names of its topics end in a higher number than any before."""
-    ledgers = (path.name for name in BROKERS for path in (run.cluster.folder / name).rglob("fleet.ledger.*-0"))
+    ledgers = (path.name for name in BROKERS for path in (run.cluster.folder / name / "data").glob("fleet.ledger.*-0"))
     run.suffix = f".{max(int(re.split('[.-]', name)[2]) for name in ledgers)}"
-    run.note("layouts", {"fromMs": from_ms, "lanes": run.lanes, "suffix": run.suffix})
+    run.layouts.append({"fromMs": from_ms, "lanes": run.lanes, "suffix": run.suffix})
+    run.note("layouts", run.layouts[-1])
+
+
+def note_undoing(run):
+    """A loss of input or output from before a layout's first restore point takes the job back to its former layout."""
+    if run.former:
+        records = map(json.loads, until("the job's record", job_records).splitlines())
+        job = max(records, key=lambda record: record.get("amendment", 0)).get("job", {})
+        while job.get("undone") and int(run.suffix[1:] or 1) > (job["spec"].get("restoration") or {}).get("incarnation", 1):
+            run.say("the resize to", run.lanes, "lanes and", run.bins, "bins is undone")
+            run.note("undone", run.layouts.pop())
+            run.lanes, run.bins, run.suffix, run.plans = run.former.pop()
+
+
+def job_records():
+    records = subprocess.run(["kcat", "-Cqe", "-b", addresses(BROKERS, 0), "-t", "fleet.job"], capture_output=True)
+    return b"" if records.returncode else records.stdout
 
 
 def takeover_ms():
     """The job's record has that time for each stage, and the fleet job's stages all have the same."""
-    records = subprocess.run(["kcat", "-Cqe", "-b", addresses(BROKERS, 0), "-t", "fleet.job"], capture_output=True)
-    if not records.returncode and (found := re.findall(rb'"timesMs":({.*?})', records.stdout)):
+    if found := re.findall(rb'"timesMs":({.*?})', job_records()):
         (time_ms,) = set(json.loads(found[-1]).values())
         return time_ms
 
