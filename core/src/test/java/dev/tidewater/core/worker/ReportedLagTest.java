@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Operators see all lateness, but only that which a writer causes makes it overloaded.
 class ReportedLagTest {
@@ -122,6 +124,19 @@ class ReportedLagTest {
 
         run(7_000);
         assertThat(rig.leader.loads.getLast().lagMs()).isGreaterThan(10_000);
+    }
+
+    /// A table's first rows count at 2 ms, and each sets a timer for the next millisecond. A job's own may be later.
+    @ParameterizedTest
+    @ValueSource(longs = {2, 3, 86_400_002})
+    void workThatFollowsFromAFirstLoadLagsByTheTimeThatItHasTaken(long dueMs) {
+        rig.append(dueMs, 4_000);
+        rig.work();
+        rig.time.wallMs = 1_800_000_000_000L;
+        append(new Control.Frontier(rig.time.wallMs), LATER);
+        run(6_000);
+
+        assertThat(rig.leader.loads.getLast().wholeLagMs()).isBetween(4_000L, 7_000L);
     }
 
     private void append(Control control, LaneId lane) {

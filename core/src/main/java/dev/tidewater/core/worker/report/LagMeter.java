@@ -7,6 +7,7 @@ import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.worker.cursor.Cursor;
 import dev.tidewater.core.worker.lane.LaneWorker;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,9 @@ final class LagMeter {
     record Lags(long ownMs, Map<Integer, Long> stagesMs) {}
 
     private record Lag(long ownMs, long wholeMs) {}
+
+    /// A time this long ago was reckoned from that of a table's first rows, which is in 1970.
+    private static final long UNDATED_MS = Duration.ofDays(50 * 365).toMillis();
 
     /// The time of each exchange lane's first waiting work, at the last report.
     private final Map<LaneId, Long> reportedDueMs = new HashMap<>();
@@ -80,8 +84,10 @@ final class LagMeter {
     }
 
     /// How long ago one of a cursor's times was. A table's first rows have no date, and wait for as long as it has run.
+    /// So does what follows from them, such as their timers.
     private static long sinceMs(Cursor cursor, long timeMs, long presentMs) {
-        return SourceOrder.isDate(timeMs) ? Math.max(0, presentMs - timeMs) : cursor.ageMs();
+        long agoMs = Math.max(0, presentMs - timeMs);
+        return SourceOrder.isDate(timeMs) && agoMs < UNDATED_MS ? agoMs : cursor.ageMs();
     }
 
     private static Lag own(long lagMs) {
