@@ -442,3 +442,7 @@ After a loss of input, a lane passes over its former copies, so their corrected 
 The former answers were listed as abandoned, and the standing ones equal the model's.
 
 The checker also lacked the header's incarnation, the counts' `abandoned` lists, and a resize that a loss undoes. It has them now, and `DoctorVerdict` plants eight more faults.
+The script seldom reaches such an undoing, so we tried that part once with a copy of the script that took its backup before the resize.
+That run showed that a loss of input alone also repeats some records for their keys' order. `accept-loss` lists those as abandoned, which they are by the manual's rule.
+
+Seed 99005 also missed `RECOVERS`, since its second resize was not decided in time, on a machine with a load of 151 on 32 cores. That limit stays as it was.

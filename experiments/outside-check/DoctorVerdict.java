@@ -67,9 +67,19 @@ class DoctorVerdict {
             run.log().replaceAll(row -> row.log().equals(score.log()) && Arrays.equals(row.key(), score.key())
                     ? moved(row, -row.offset(), row.header()) : row);
         });
-        if (clean.check.counts.containsKey("outputs repeated to keep their key's order")) {
-            expect(Check.Claim.LOSSES_TOLD, "repeats that are not listed",
-                    run -> run.losses().forEach(loss -> loss.withObject("/outcome").remove("repeated")));
+        if (!clean.repeated.isEmpty()) {
+            expect(Check.Claim.LOSSES_TOLD, "one repeat that is not listed", run -> run.losses().forEach(loss -> {
+                Row first = clean.repeated.getFirst();
+                for (String list : List.of("repeated", "abandoned")) {
+                    var ranges = loss.withObject("/outcome").withArrayProperty(list);
+                    for (JsonNode range : ranges.valueStream().filter(each -> Verdict.isIn(List.of(each), first)).toList()) {
+                        JsonNode rest = range.deepCopy();
+                        rest.withObject("/offsets").put("from", first.offset() + 1);
+                        range.withObject("/offsets").put("to", first.offset());
+                        ranges.add(rest);
+                    }
+                }
+            }));
         }
         if (clean.check.counts.containsKey("inputs that counted at a corrected timestamp")) {
             expect(Check.Claim.TRUE_TIMES, "a correction that is a millisecond off", run -> run.log().replaceAll(row ->

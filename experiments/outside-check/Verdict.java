@@ -62,6 +62,8 @@ final class Verdict {
 
     final Check check = new Check();
     final List<Row> standing = new ArrayList<>();
+    /// The first copies of the records that followed once more.
+    final List<Row> repeated = new ArrayList<>();
     private final Record run;
     private final Map<Damage, Map<Check.Bin, Check.Position>> heard = new HashMap<>();
 
@@ -297,8 +299,10 @@ final class Verdict {
                 else if (ofKey.reversed().stream().takeWhile(since -> since.offset() > earlier.offset())
                         .noneMatch(since -> Check.Position.of(since).ordinal() < at.ordinal())) {
                     check.fail(Check.Claim.EQUALS_REFERENCE, row + " repeats " + earlier);
-                } else if (isIn(repeatable, earlier)) check.count("outputs repeated to keep their key's order");
-                else check.fail(Check.Claim.LOSSES_TOLD, "repeated, but not listed: " + earlier);
+                } else if (isIn(repeatable, earlier) || isIn(ranges, earlier)) {
+                    check.count("outputs repeated to keep their key's order");
+                    repeated.add(earlier);
+                } else check.fail(Check.Claim.LOSSES_TOLD, "repeated, but not listed: " + earlier);
             } else if (at.ordinal() != rows.size() && !damaged(row.log())) {
                 check.fail(Check.Claim.EQUALS_REFERENCE, at + " is out of order: " + row);
             } else if (rows.higherKey(at.ordinal()) != null) check.count("outputs sent again behind later ones");
@@ -337,7 +341,7 @@ final class Verdict {
         if (!isIn(ranges, row)) check.fail(Check.Claim.LOSSES_TOLD, "abandoned, but not listed for a loss of input: " + row);
     }
 
-    private static boolean isIn(List<JsonNode> ranges, Row row) {
+    static boolean isIn(List<JsonNode> ranges, Row row) {
         return ranges.stream().anyMatch(range ->
                 row.log().equals(range.at("/sink/topic").asText() + "-" + range.at("/sink/index"))
                         && range.at("/offsets/from").asLong() <= row.offset() && row.offset() < range.at("/offsets/to").asLong());
