@@ -32,6 +32,13 @@ class RewindingTest {
         assertThatNoException().isThrownBy(new Rewinding(seed, null)::run);
     }
 
+    /// In each, a bridge's copy lands just after a loss that has taken its original, and a second loss follows.
+    @ParameterizedTest
+    @ValueSource(longs = {6_002_294, 6_003_644})
+    void keptStateMayLackLostInputWhoseCopyWasUnderWay(long seed) {
+        assertThatNoException().isThrownBy(new Rewinding(seed, null)::run);
+    }
+
     /// The loss takes a frontier record, but not the event that it had let through.
     @Test
     void aWaitingSourceGoesOnAfterLosingTheFrontierOfItsLastOutput() {

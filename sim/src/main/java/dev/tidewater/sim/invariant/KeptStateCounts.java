@@ -45,6 +45,9 @@ public final class KeptStateCounts implements Invariant {
     /// These must count even if they are lost, or else no state would have been kept.
     private final Set<Input> checkpointed = new HashSet<>();
 
+    /// An accident has come before these reached their home lanes.
+    private final Set<Input> underWay = new HashSet<>();
+
     /// Their originals had been trimmed, so a loss has taken their only records.
     private final Set<Input> lostAsCopies = new HashSet<>();
 
@@ -84,6 +87,8 @@ public final class KeptStateCounts implements Invariant {
     /// @param doomed the partitions that are about to go back
     /// @param storedToMs the store knows what the ledgers had until then
     public void noteCheckpoints(List<SimPartition> doomed, long storedToMs) {
+        Set<Input> stragglers = stragglers();
+        Set<Input> arrived = new HashSet<>();
         for (LaneId lane : world.layout().lanes()) {
             Stage stage = world.layout().stage(lane.stage());
             if (stage.kind() != Stage.Kind.SOURCE) {
@@ -101,12 +106,26 @@ public final class KeptStateCounts implements Invariant {
                 if (key != null) {
                     int hash = KeyHash.of(key, 0, key.length);
                     Checkpoint newest = ledger.status(stage.binOf(hash)).current();
-                    if (stage.laneOf(hash) == lane.index() && record.offset() < newest.offset()) {
-                        checkpointed.add(workload.inputOf(record.payload()));
+                    if (stage.laneOf(hash) == lane.index()) {
+                        Input input = workload.inputOf(record.payload());
+                        arrived.add(input);
+                        if (record.offset() < newest.offset() && !stragglers.contains(input)) {
+                            checkpointed.add(input);
+                        }
                     }
                 }
             }
         }
+        workload.inputs().stream().filter(input -> !arrived.contains(input)).forEach(underWay::add);
+    }
+
+    /// The inputs that an earlier accident took while their copies were under way, and that no bin has answered. Such
+    /// a copy may lie before a checkpoint that has passed over it.
+    private Set<Input> stragglers() {
+        Set<Input> stragglers = new HashSet<>(underWay);
+        stragglers.removeAll(workload.survivors(world.brokers()));
+        written.forEach(each -> stragglers.remove(each.input()));
+        return stragglers;
     }
 
     /// A source's partition has lost these records, and the job has just noticed.
