@@ -33,6 +33,25 @@ class RestoreLossTest {
         }
     }
 
+    /// That state's files are in the former layout's store. The first loss takes the restore point that names them too.
+    @Test
+    void soItDoesAfterAResize() throws IOException {
+        try (ResizeLossScene scene = new ResizeLossScene(2, 1_000)) {
+            Map<Partition, Long> backup = scene.replace();
+            scene.passMs(3_000);
+            assertThat(scene.lose(ResizeLossScene.Part.SOURCE, backup)).isTrue();
+            assertThat(scene.accept(Recovery.GO_BACK)).isEmpty();
+            scene.passMs(5_000);
+            scene.resize(2);
+            scene.passMs(3_000);
+            assertThat(scene.lose(ResizeLossScene.Part.SOURCE, backup)).isTrue();
+
+            assertThat(scene.accept(Recovery.GO_BACK)).isEmpty();
+            assertThat(scene.outcome().pointMs()).isEqualTo(Outcome.JOBS_START);
+            scene.demandRight();
+        }
+    }
+
     @Test
     void theReplacedJobGoesBackPastItsSavepoint() throws IOException {
         try (ResizeLossScene scene = new ResizeLossScene(2, 1_000)) {

@@ -196,15 +196,13 @@ final class Lineage {
     }
 
     private @Nullable PointBasis basisIn(FormerLayout former, Damage damage, Remains remains) {
-        remains.findFilesIn(context.logbook().ofLayout(former.incarnation()), former.points());
         Damage there = new Damage(former.layout(), damage.losses(), true, damage.stopMs());
+        List<RestorePoint> points = Stream.concat(former.points().stream(), former.start(there, remains).stream())
+                .filter(point -> LeapBasis.precedesLeaps(point, damage))
+                .toList();
+        remains.findFilesIn(context.logbook().ofLayout(former.incarnation()), points);
         try {
-            return PointBasis.choose(
-                    Stream.concat(former.points().stream(), former.start(there, remains).stream())
-                            .filter(point -> LeapBasis.precedesLeaps(point, damage))
-                            .toList(),
-                    there,
-                    remains);
+            return PointBasis.choose(points, there, remains);
         } catch (CompletionException e) {
             if (e.getCause() != null) {
                 throw e;
