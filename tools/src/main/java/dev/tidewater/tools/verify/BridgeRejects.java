@@ -161,7 +161,9 @@ final class BridgeRejects implements AutoCloseable {
 
     private void onSent(ConsumerRecord<byte[], byte[]> record) {
         OutputPosition position = SinkCheck.positionOf(record);
-        if (position != null && position.stage() == lane.stage()) {
+        if (position != null
+                && position.stage() == lane.stage()
+                && !scope.undone().contains(position.incarnation())) {
             Header origin = record.headers().lastHeader(OutputPosition.OFFSET_HEADER);
             long offset = origin == null
                     ? UNKNOWN

@@ -95,6 +95,11 @@ final class CompactedOutput implements BinOutput {
         doubtful.put(keyOf(record), record);
     }
 
+    /// Takes in a record of a layout that has been undone, which must not leave its key with a wrong value.
+    void findUndone(Emission record) {
+        doubtful.put(keyOf(record), record);
+    }
+
     private boolean isRightLast(Emission record) {
         Emission last = lastDue.get(keyOf(record));
         return last == null

@@ -4,6 +4,7 @@ import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Outcome;
+import dev.tidewater.core.logbook.OutputCount;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.KafkaLog;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -33,15 +35,21 @@ import org.slf4j.LoggerFactory;
 /// that is in Kafka can show it. It needs no coordinator.
 ///
 /// @param findings one for each loss that has not been accepted, even if nobody has noticed it yet
+/// @param undone see [Scope#undone]
 /// @param stoppedMs see [Scope#stoppedMs]
-record LossCheck(List<Finding> findings, List<Logbook.Accepted> accepted, long stoppedMs, Compaction compaction) {
+record LossCheck(
+        List<Finding> findings,
+        List<Logbook.Accepted> accepted,
+        Set<Integer> undone,
+        long stoppedMs,
+        Compaction compaction) {
     private static final Logger LOG = LoggerFactory.getLogger(LossCheck.class);
     private static final Duration PATIENCE = Duration.ofMinutes(1);
 
     static LossCheck run(Cluster cluster) throws IOException {
         List<Finding> changes = changedTopics(cluster);
         if (!changes.isEmpty()) {
-            return new LossCheck(changes, List.of(), Long.MAX_VALUE, Compaction.ANYWHERE);
+            return new LossCheck(changes, List.of(), Set.of(), Long.MAX_VALUE, Compaction.ANYWHERE);
         }
         List<Logbook.Entry> entries;
         try (CheckpointStore store = cluster.openStore()) {
@@ -73,6 +81,7 @@ record LossCheck(List<Finding> findings, List<Logbook.Accepted> accepted, long s
         return new LossCheck(
                 logbook.open().stream().map(LossCheck::finding).toList(),
                 logbook.accepted(),
+                logbook.undoneCounts().stream().map(OutputCount::incarnation).collect(Collectors.toSet()),
                 stop == null ? Long.MAX_VALUE : stop.timeMs(),
                 Compaction.of(connection.compactable(), entries));
     }

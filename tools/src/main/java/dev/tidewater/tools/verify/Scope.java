@@ -25,6 +25,7 @@ import java.util.function.Function;
 /// @param starts for the source lanes that do not start empty
 /// @param saved the savepoint that the check starts from, if any
 /// @param accepted the losses after which the job went back to a restore point
+/// @param undone the incarnations of the layouts that have been undone, none of whose output stands
 /// @param stoppedMs the time of the final savepoint at which the job has stopped, or [Long#MAX_VALUE]
 /// @param rollbacks those of the lanes that have been asked about
 /// @param firstDecisions the inputs that each lane had rejected by a decision when its reference began
@@ -41,6 +42,7 @@ record Scope(
         Map<LaneId, LaneStart> starts,
         AtomicReference<Optional<SavedStart>> saved,
         List<Logbook.Accepted> accepted,
+        Set<Integer> undone,
         AtomicLong stoppedMs,
         AtomicReference<Compaction> compaction,
         Map<LaneId, Rollbacks> rollbacks,

@@ -13,6 +13,7 @@ import dev.tidewater.core.wire.OutputPosition;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
@@ -38,6 +39,7 @@ final class SinkCheck implements AutoCloseable {
 
     private final long[] sentBefore;
     private final FormerOutput former;
+    private final Set<Integer> undone;
     private final TenureCheck.Writes writes;
     private @Nullable Finding stranger;
     private long expected;
@@ -58,6 +60,7 @@ final class SinkCheck implements AutoCloseable {
         this.patience = scope.patience();
         this.writes = writes;
         this.former = new FormerOutput(layout, stage, partition);
+        undone = scope.undone();
         cursor = scope.logs().open(partition, layout.spec().startOffset(partition));
         bins = new BinOutput[stage.binsPerLane()];
         firstMs = scope.saved().get().map(saved -> saved.firstMs(lane.stage())).orElse(Long.MIN_VALUE);
@@ -169,6 +172,9 @@ final class SinkCheck implements AutoCloseable {
         nextOffset++;
         isPastCompaction = isPastCompaction || (isCompacted && compaction.endsAt(record));
         OutputPosition position = positionOf(record);
+        if (!undone.isEmpty() && takesUndone(record, position)) {
+            return;
+        }
         if (position == null && restores(record)) {
             return;
         }
@@ -200,6 +206,23 @@ final class SinkCheck implements AutoCloseable {
                     "the record at offset " + record.offset() + ", key " + Emission.show(record.key())
                             + ", has no header that names a bin of this lane");
         }
+    }
+
+    /// Takes in a record if an undone layout has sent it. Its bin's number means nothing to this layout, so a compacted
+    /// sink goes by its key.
+    private boolean takesUndone(ConsumerRecord<byte[], byte[]> record, @Nullable OutputPosition position) {
+        OutputPosition at = position != null ? position : OutputPosition.restoredBy(new StockRecord(record));
+        if (at == null || !undone.contains(at.incarnation())) {
+            return false;
+        }
+        byte[] key = record.key();
+        if (key != null
+                && Homes.lane(key, stage.lanes()) == lane.index()
+                && bins[Homes.bin(stage, lane.index(), key)] instanceof CompactedOutput output) {
+            Headers headers = Outgoing.jobsOwn(new StockRecord(record).headers());
+            output.findUndone(new Emission(key, record.value(), headers, at.timeMs(), at.ordinal(), record.offset()));
+        }
+        return true;
     }
 
     /// Takes in a record if it gives a compacted sink's key its former value.

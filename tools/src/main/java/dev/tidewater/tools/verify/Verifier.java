@@ -17,9 +17,11 @@ import dev.tidewater.tools.Tasks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -70,6 +72,7 @@ public final class Verifier {
                 new HashMap<>(),
                 new AtomicReference<>(Optional.empty()),
                 new ArrayList<>(),
+                new HashSet<>(),
                 new AtomicLong(Long.MAX_VALUE),
                 new AtomicReference<>(Compaction.ANYWHERE),
                 new ConcurrentHashMap<>(),
@@ -103,6 +106,12 @@ public final class Verifier {
     /// Has it compare the output that stands with a run over the input that these losses have left.
     Verifier after(List<Logbook.Accepted> accepted) {
         scope.accepted().addAll(accepted);
+        return this;
+    }
+
+    /// Has it take all output of the layouts with these incarnations for abandoned.
+    Verifier without(Set<Integer> undone) {
+        scope.undone().addAll(undone);
         return this;
     }
 

@@ -185,6 +185,7 @@ public final class VerifyCommand implements Callable<Integer> {
             Verifier verifier = new Verifier(
                             cluster.layout(), cluster.versions()::graph, logsOf(cluster, kafka), spool, shard, patience)
                     .after(past.accepted())
+                    .without(past.undone())
                     .stoppingAt(past.stoppedMs())
                     .excusing(past.compaction())
                     .startingFrom(() -> Unchecked.get(cluster::openStore));

@@ -32,6 +32,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -42,7 +43,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /// A job has echoed the bridged records a, b and c. The topic has lost b and c, the job has gone back, and d has come.
 ///
 /// A case gives the sink's records as value and ordinal, with a `+` on those sent since the rollback. Then come the
-/// end of the listed offsets, which begin at 1, and the bin's count.
+/// end of the listed offsets, which begin at 1, and the bin's count. Another layout's record ends in `@`
+/// and its incarnation, and perhaps in `/` and its bin. Only incarnation 2 has been undone.
 class AfterLossTest {
     private static final LaneId HOME = new LaneId(0, 0);
     private static final Partition IN = new Partition("in", 0);
@@ -132,6 +134,24 @@ class AfterLossTest {
         assertThat(findings("a0 b1 c2 d1+ e2+", 3, 3)).containsExactly(Kind.SURPLUS);
     }
 
+    @ParameterizedTest
+    @CsvSource({"a0 b0@2 c1@2 d1+", "a0 b0@2/5 d0@2 d1+", "a0 d1+ d1@2"})
+    void anUndoneLayoutsOutputIsAbandoned(String sink) throws InterruptedException {
+        assertThat(findings(sink, 3, 2)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            a0 d1@2,          LOST
+            a0@2 d1+,         LOST
+            a0 d1@2 e1+,      ALTERED
+            a0 b0@2 d1+ d1+,  DOUBLED
+            a0 b0@3 d1+,      DOUBLED
+            """)
+    void anUndoneLayoutExcusesNothingElse(String sink, Kind kind) throws InterruptedException {
+        assertThat(findings(sink, 3, 2)).containsExactly(kind);
+    }
+
     /// The lane holds no handoff record. It went back to just after a, so only a later one can have been lost.
     @ParameterizedTest
     @CsvSource({"-1, true", "1, false"})
@@ -149,9 +169,15 @@ class AfterLossTest {
     @Test
     void onlyGoingBackLeavesAReference() {
         Logbook.Accepted wentBack = accepted(1L, 3);
-        assertThat(new LossCheck(List.of(), List.of(wentBack), Long.MAX_VALUE, Compaction.ANYWHERE).whyNoReference())
+        assertThat(new LossCheck(List.of(), List.of(wentBack), Set.of(), Long.MAX_VALUE, Compaction.ANYWHERE)
+                        .whyNoReference())
                 .isEmpty();
-        assertThat(new LossCheck(List.of(), List.of(accepted(null, 3), wentBack), Long.MAX_VALUE, Compaction.ANYWHERE)
+        assertThat(new LossCheck(
+                                List.of(),
+                                List.of(accepted(null, 3), wentBack),
+                                Set.of(),
+                                Long.MAX_VALUE,
+                                Compaction.ANYWHERE)
                         .whyNoReference())
                 .hasValueSatisfying(why -> assertThat(why).contains("kept its state", "in-0"));
     }
@@ -161,8 +187,11 @@ class AfterLossTest {
         for (String record : sink.split(" ", -1)) {
             char name = record.charAt(0);
             byte[] bytes = text(name).toArray();
-            var at =
-                    new OutputPosition(0, 0, record.endsWith("+") ? LATER : 1, record.charAt(1) - '0', timeOf(name), 0);
+            String[] parts = record.split("[@/]", -1);
+            int incarnation = parts.length > 1 ? Integer.parseInt(parts[1]) : 0;
+            int bin = parts.length > 2 ? Integer.parseInt(parts[2]) : 0;
+            var at = new OutputPosition(
+                    0, bin, record.endsWith("+") ? LATER : 1, record.charAt(1) - '0', timeOf(name), 0, incarnation);
             run.logs.entries(OUT).add(new MemoryLogs.Entry(0, bytes, bytes, FinishedRun.header(at)));
         }
         var place = new Mark.Place(4, timeOf('z'), List.of(0L, 9L), timeOf('z'));
@@ -170,7 +199,9 @@ class AfterLossTest {
         record(new LedgerRecord.Marked(2, LATER, Mark.of(BIN, place, List.of(progress))));
         try (Spool spool = new FileSpool(scratch)) {
             Verifier verifier = new Verifier(run.layout, run.logs, spool, Shard.ALL, Duration.ofMillis(300));
-            Verdict verdict = verifier.after(List.of(accepted(1L, listedTo))).check();
+            Verdict verdict = verifier.after(List.of(accepted(1L, listedTo)))
+                    .without(Set.of(2))
+                    .check();
             return verdict.findings().stream().map(Finding::kind).toList();
         }
     }

@@ -35,6 +35,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -104,6 +105,7 @@ class AfterSetBackTest {
         var past = new LossCheck(
                 List.of(),
                 List.of(new Logbook.Accepted(1, 0, List.of(leap), null, outcome)),
+                Set.of(),
                 Long.MAX_VALUE,
                 Compaction.ANYWHERE);
         assertThat(past.whyNoReference()).isEmpty();

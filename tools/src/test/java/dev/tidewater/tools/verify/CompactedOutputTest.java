@@ -48,6 +48,25 @@ class CompactedOutputTest {
                 .isEqualTo(verdict);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, NONE", "false, ALTERED"})
+    void anUndoneLayoutsValueMustNotStayTheLastOfItsKey(boolean isReplaced, String verdict) {
+        var output = new CompactedOutput(new Partition("out", 0), Rollbacks.NONE, () -> 0, true);
+        Emission due = parse("0a1");
+        output.expect(due.key(), due.value(), due.headers(), 0);
+        (isReplaced ? List.of("0a9", "0a1") : List.of("0a1", "0a9")).forEach(record -> {
+            if (record.equals("0a9")) {
+                output.findUndone(parse(record));
+            } else {
+                output.find(parse(record), 1);
+            }
+        });
+        assertThat(output.judge("", _ -> false)
+                        .map(found -> found.kind().name())
+                        .orElse("NONE"))
+                .isEqualTo(verdict);
+    }
+
     private static Emission parse(String record) {
         return new Emission(
                 record.substring(1, 2).getBytes(UTF_8),

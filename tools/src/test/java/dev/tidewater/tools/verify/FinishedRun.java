@@ -259,6 +259,7 @@ final class FinishedRun {
                 position.ordinal(),
                 position.timeMs(),
                 position.digest());
+        OutputPosition.writeIncarnation(out, position.incarnation());
         return Map.of(OutputPosition.HEADER, out.toArray());
     }
 
