@@ -17,6 +17,8 @@ final class Continuity {
     enum Finding {
         NOTHING,
         DAMAGE,
+        /// The broker has the start of a batch that it cannot find. Its length is bad, or the file was cut short.
+        HIDDEN,
         LOSS;
 
         static Finding lossIf(boolean isLost) {
@@ -118,7 +120,7 @@ final class Continuity {
         if (!search.isOver()) {
             return Finding.NOTHING;
         }
-        Finding finding = search.hidesBatch() ? Finding.DAMAGE : Finding.LOSS;
+        Finding finding = search.hidesBatch() ? Finding.HIDDEN : Finding.LOSS;
         search = null;
         return finding;
     }

@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -70,6 +71,9 @@ final class KafkaReader implements LogReader {
 
     private long askedOffset;
     private int askedLeaderEpoch;
+    /// The epoch of a leader that could not find the landmark, until some replica has shown it.
+    private OptionalInt hiddenInEpoch = OptionalInt.empty();
+
     private int damagedFetches;
     private boolean hasTaken;
     private long compactedTo;
@@ -395,6 +399,11 @@ final class KafkaReader implements LogReader {
                         && BatchHeaders.beginsDamaged(batches.buffer(), askedOffset, answer.highWatermark())
                 ? Finding.DAMAGE
                 : continuity.judge(answer, seen, isBare ? endOf(answer) : -1);
+        if (finding == Finding.HIDDEN) {
+            // The leader is asked again only after each follower has had its turn.
+            finding = hiddenInEpoch.equals(OptionalInt.of(askedLeaderEpoch)) ? Finding.LOSS : Finding.DAMAGE;
+            hiddenInEpoch = OptionalInt.of(askedLeaderEpoch);
+        }
         if (finding == Finding.DAMAGE) {
             avoid(answer);
         } else if (finding == Finding.LOSS) {
@@ -408,6 +417,7 @@ final class KafkaReader implements LogReader {
             restUntil(time.nowNs() + (answer.highWatermark() > seen.offset() ? MS : RETRY_NS));
         } else {
             answerDueNs = Long.MAX_VALUE;
+            hiddenInEpoch = OptionalInt.empty();
             return true;
         }
         return false;

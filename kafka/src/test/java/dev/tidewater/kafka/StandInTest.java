@@ -17,6 +17,7 @@ import dev.tidewater.kafka.ScriptedBroker.Belief;
 import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -112,6 +113,22 @@ class StandInTest {
         Landmark last = lastLandmark();
         cluster.getFirst().batches = batches(kept);
         cluster.getFirst().missingBatches = 4 - kept;
+
+        assertThat(isLost(last)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1", "3"})
+    void aLogThatEndsInsideABatchOnEveryReplicaHasLostIt(int replicas) {
+        List<Integer> inSync = List.of(0, 1, 2).subList(0, replicas);
+        cluster.forEach(broker -> broker.belief = new Belief(0, 4, inSync, 4, 4));
+        Landmark last = lastLandmark();
+        List<byte[]> cut = new ArrayList<>(batches(3));
+        cut.set(2, Arrays.copyOf(cut.get(2), TIME));
+        for (ScriptedBroker broker : cluster) {
+            broker.batches = cut;
+            broker.missingBatches = 1;
+        }
 
         assertThat(isLost(last)).isTrue();
     }
