@@ -7,7 +7,7 @@ It is a case of [late-1](late-1.md).
 - **Cause.** A broker finds an offset by stepping from batch to batch by their lengths, so it finds nothing behind a bad one. Its empty answer about a landmark was that of a log with a hole at its end.
 - **Fix.** Before such an answer counts as a loss, `EdgeSearch` looks for the last batch that the broker can find. If that one is damaged, or the bytes after it begin a batch that the broker could not find, the reader turns to the followers as for any other damage.
 - **Not chosen.** Asking the followers after every empty answer would hide a real hole at the end of the leader's log, which a sink's consumers do meet.
-- **Cost.** A real hole at a log's end is reported a few requests later, about twice the logarithm of its size. A sound log costs nothing. If no replica can show the landmark, the reader keeps asking, as it does for a bad checksum.
+- **Cost.** A real hole at a log's end is reported a few requests later, about twice the logarithm of its size. A sound log costs nothing. If no replica can show the landmark, it counts as lost ([brink-1](brink-1.md)).
 - **Tests.** `StandInTest.aLandmarkThatABadLengthHidesIsNoLoss`, and `aHoleAtTheEndOfTheLeaderAloneIsALoss` for the other side.
 - **On real brokers.** The outside test's script passed, but the patrol had stopped that broker before the lanes were read. So we also changed a length by 1, -1 and 65,536 on the leader of three brokers, and asked about a later landmark at once. Each time the reader named the damage and found no loss.
 

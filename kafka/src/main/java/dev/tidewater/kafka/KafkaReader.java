@@ -401,7 +401,8 @@ final class KafkaReader implements LogReader {
                 : continuity.judge(answer, seen, isBare ? endOf(answer) : -1);
         if (finding == Finding.HIDDEN) {
             // The leader is asked again only after each follower has had its turn.
-            finding = hiddenInEpoch.equals(OptionalInt.of(askedLeaderEpoch)) ? Finding.LOSS : Finding.DAMAGE;
+            boolean isLastWord = route.inSync.size() <= 1 || hiddenInEpoch.equals(OptionalInt.of(askedLeaderEpoch));
+            finding = isLastWord ? Finding.LOSS : Finding.DAMAGE;
             hiddenInEpoch = OptionalInt.of(askedLeaderEpoch);
         }
         if (finding == Finding.DAMAGE) {

@@ -87,6 +87,14 @@ class CompactedHoleTest {
         assertThat(scene.problems()).isEmpty();
     }
 
+    /// The same replica, but the others compacted under a lower lag, which no leader saw.
+    @Test
+    @KnownBug(id = "brink-2", failsWith = "a loss in a sound sink")
+    void norIsWhatWasCompactedUnderALagThatHasBeenPutBack() {
+        remove(send("a1", "a2", "b1", "b2", "c1").get(2));
+        assertThat(scene.problems()).as("a loss in a sound sink").isEmpty();
+    }
+
     @Test
     @KnownBug(id = "J-2", failsWith = "the hole is reported")
     void aHoleThatCompactionCouldHaveLeftIsReported() {
