@@ -445,4 +445,8 @@ The checker also lacked the header's incarnation, the counts' `abandoned` lists,
 The script seldom reaches such an undoing, so we tried that part once with a copy of the script that took its backup before the resize.
 That run showed that a loss of input alone also repeats some records for their keys' order. `accept-loss` lists those as abandoned, which they are by the manual's rule.
 
+Seed 99103, with `java` and `--life lanes restore`, then showed misplaced records that were rejected up to 0.2 s after a takeover that added lanes. [The manual](../docs/resizing.md#afterwards) allows that "just at the takeover".
+**This check is now looser:** within 5 s of such a takeover, a misplaced record may have either one score or one reject. The 5 s are our reading of those words.
+The checker had also dated a rejected record by its lane's previous score, and so put one on the wrong side of a restore. It now goes by the next score.
+
 Seed 99005 also missed `RECOVERS`, since its second resize was not decided in time, on a machine with a load of 151 on 32 cores. That limit stays as it was.

@@ -108,18 +108,26 @@ final class Verdict {
         check.releases(run.moves, run.handovers, this::doubtMs, this::planless);
     }
 
-    /// Java's partitioner rejects misplaced records, except while the source has more lanes than partitions.
+    /// Java's partitioner rejects misplaced records, except while the source has more lanes than partitions. Just at the
+    /// takeover that adds those lanes, either is right, so one with no score has to be rejected. Such a record states
+    /// no time, and goes by that of its lane's next score.
     private Predicate<Row> refused(List<Row> timed) {
         if (!run.job.get("partitioning").asText().equals("java")) return _ -> false;
-        var reachedMs = new HashMap<Integer, Long>();
+        var nextMs = new HashMap<Integer, Long>();
         var places = new HashSet<Row.Place>();
-        for (Row row : timed) {
-            long timeMs = reachedMs.merge(row.partition(), row.timestampMs(), Math::max);
-            int layout = layoutAt(timeMs);
-            boolean widened = layout > 0 && Check.number(run.layouts.get(layout - 1), "lanes") > LastingClients.LANES;
-            if (!widened && Check.misplaced(row, LastingClients.LANES)) places.add(row.place());
+        for (Row row : timed.reversed()) {
+            boolean scored = row.timestampMs() != 0;
+            if (scored) nextMs.put(row.partition(), row.timestampMs());
+            long timeMs = nextMs.getOrDefault(row.partition(), Long.MAX_VALUE / 2);
+            boolean atTakeover = !isWidened(layoutAt(timeMs - FOLLOWED_MS)) && isWidened(layoutAt(timeMs + FOLLOWED_MS));
+            boolean isRejected = atTakeover ? !scored : !isWidened(layoutAt(timeMs));
+            if (isRejected && Check.misplaced(row, LastingClients.LANES)) places.add(row.place());
         }
         return row -> places.contains(row.place());
+    }
+
+    private boolean isWidened(int layout) {
+        return layout > 0 && Check.number(run.layouts.get(layout - 1), "lanes") > LastingClients.LANES;
     }
 
     /// Only a loss of input or output undoes a resize. The counts then have to abandon all that its layout has sent,
