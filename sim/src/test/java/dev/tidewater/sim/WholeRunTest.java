@@ -2,6 +2,7 @@ package dev.tidewater.sim;
 
 import dev.tidewater.sim.whole.Event;
 import dev.tidewater.sim.whole.WholeRun;
+import dev.tidewater.testing.KnownBug;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -73,6 +74,19 @@ class WholeRunTest {
     @Test
     void aLossCanBeAcceptedAfterAResizeWasUndone() {
         new WholeRun(WholeRun.FIRST_SEED + 10165, null).run();
+    }
+
+    @Test
+    @KnownBug(id = "whole-11", failsWith = "waited in vain until a final savepoint is whole")
+    void aBridgedLaneGoesOnWhileItsBrokersClockIsBehind() {
+        runCalmly(Event.RESTORE_WITH_SLOW_CLOCK);
+    }
+
+    /// In this run, a ledger whose start has been trimmed goes back to before its first summary.
+    @Test
+    @KnownBug(id = "whole-10", failsWith = "no leader")
+    void theLossOfEverySummaryCanBeAccepted() {
+        new WholeRun(WholeRun.FIRST_SEED + 20003, null).run();
     }
 
     /// This seed has one lane and no faults.

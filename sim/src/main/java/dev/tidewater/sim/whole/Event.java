@@ -26,6 +26,8 @@ public enum Event {
 
     /// The job's own partitions are stamped four seconds ahead, which is too little to be outvoted.
     SLIGHTLY_FAST_CLOCK,
+    /// A restore, while a bridge's copies are stamped an hour early.
+    RESTORE_WITH_SLOW_CLOCK,
     /// As [#LOSS_IN_RESTORE], but the savepoint is whole already, and the bridged topic goes back.
     LOSS_OF_PARCELS_AFTER_STOP,
     /// The same for the bridge's copies.

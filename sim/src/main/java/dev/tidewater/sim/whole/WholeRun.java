@@ -183,6 +183,10 @@ public final class WholeRun {
                 setBrokersClock(ownPartitions().toList(), 4_000);
                 job.pass(10 * SECOND);
             }
+            case RESTORE_WITH_SLOW_CLOCK -> {
+                setBrokersClock(job.world().brokers().partitions("whole.bridge." + WholeJob.PARCELS), -3_600_000);
+                restore();
+            }
             case LOSS -> lose(() -> {});
             case LOSS_IN_RESIZE ->
                 lose(() -> {
