@@ -450,3 +450,11 @@ Seed 99103, with `java` and `--life lanes restore`, then showed misplaced record
 The checker had also dated a rejected record by its lane's previous score, and so put one on the wrong side of a restore. It now goes by the next score.
 
 Seed 99005 also missed `RECOVERS`, since its second resize was not decided in time, on a machine with a load of 151 on 32 cores. That limit stays as it was.
+
+## A second reading of the last changes
+
+| Change | Verdict |
+|---|---|
+| `all-faults.py`: repeats, corrected times, incarnations and undone resizes | Each allowance follows the manual, is bounded by the clients' own record, and has a planted fault. The 5 s around a takeover are **looser** than the check was, and wider than the 0.2 s that were seen. |
+| `KeptStateCounts` ([seed 6002294](bugs/seed-6002294.md)) | Sound. It exempts only an input whose original is lost and that no bin has answered. |
+| The janitor in chains ([seed 6002936](bugs/seed-6002936.md)) | Sound. The check is the same, and a second job can only read what the first one's retention keeps. Those runs no longer trim these sources. |
