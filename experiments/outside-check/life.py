@@ -118,7 +118,7 @@ def job_records():
 
 def takeover_ms():
     """The job's record has that time for each stage, and the fleet job's stages all have the same."""
-    if found := re.findall(rb'"timesMs":({.*?})', job_records()):
+    if found := re.findall(rb'"takeover":{"timesMs":({.*?})', job_records()):
         (time_ms,) = set(json.loads(found[-1]).values())
         return time_ms
 
