@@ -1,6 +1,6 @@
 # late-2: one bad bit on a leader makes it acknowledge records that no follower has
 
-- **Found by** the fault script `brokers/bad-batch`, which failed in two of three runs on a busy machine.
+- **Found by** the fault script `brokers/bad-batch`, which failed in three of four runs on a busy machine.
 - **How it showed.** A bit raised the offset of a batch on the leader's disk from 0 to 4,096. The job then appended offsets 307 to 315, and the leader acknowledged them. Both followers still ended at 307.
   One of them became the leader 2.5 s later, and the nine records were gone from all three disks. The job reported the loss and stopped those bins. These were the job's own records, but a producer's would fare the same.
 - **Cause.** Kafka answers a fetch from the first batch that ends at or after the asked offset, which was the bad one. It then notes that batch's offset as the follower's place, and not the offset that the follower asked for.

@@ -3,6 +3,7 @@ package dev.tidewater.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.testing.KnownBug;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import org.junit.jupiter.api.Tag;
@@ -35,6 +36,18 @@ class SeedsTest {
     @Test
     void aBridgeDoesNotWaitAtAGapThatItHasPassed() {
         assertThat(Seeds.run(5000992, 1, 1, 1).failures()).isEmpty();
+    }
+
+    @Test
+    @KnownBug(id = "seed-6204627", failsWith = "a savepoint does not end")
+    void aFinalSavepointEndsThoughABinMovesAfterItsCut() {
+        assertThat(Seeds.run(6204627, 1, 1, 1).failures()).isEmpty();
+    }
+
+    @Test
+    @KnownBug(id = "seed-6204662", failsWith = "had passed that time when it heard of it")
+    void aSavepointWorksJustAfterTheOnlyCoordinatorWasSuspended() {
+        assertThat(Seeds.run(6204662, 1, 1, 1).failures()).isEmpty();
     }
 
     @Test

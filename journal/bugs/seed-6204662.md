@@ -1,0 +1,6 @@
+# Seed 6204662: savepoints fail just after a long suspension
+
+- **Found by** new seeds of the simulator, in the last checks of 0.6.0.
+- **How it showed.** The only coordinator had been suspended for 90 s. In the two seconds after it woke, it ordered two savepoints for times that the lanes had passed. Each failed with that reason after its retries.
+- **Cause.** The leader's time was still that of before the suspension, as the times in its orders show, and its retries reach only about half a minute further. We did not see when it catches up. No fix was tried.
+- **Test.** `SeedsTest.aSavepointWorksJustAfterTheOnlyCoordinatorWasSuspended`, which is expected to fail. A change to the engine's timing can take its trigger away.
