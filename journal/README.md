@@ -183,6 +183,7 @@ These entries hold methods and findings more than choices.
 | [An old bridge's size limit](bridge-limit.md) | The size limit of an old bridge rises at offsets that the leader records, and a ferry asks at each large record. |
 | [Fencing old ferries](ferry-fence.md) | A bridge's lanes and its ledger pass over what a woken worker of an earlier release still writes. |
 | [Checking upgrades](upgrade-check.md) | One command takes jobs of every release to a new one, and a model of its own judges each output. |
+| [The last checks of 0.6.0](release-check-0.6.0.md) | What was run on the release, each failure, and what was not run. |
 | [The outside check of 0.5.0](release-check-0.5.0.md) | Every run on the release and before it, the resizes that were late, and the faults that were planted. |
 | [The check from outside](outside-check.md) | The promises, checked by a harness with none of Tidewater's classes. |
 | [All faults at once](all-faults.md) | The promises under load, through crashes, lost logs and wrong clocks together. |

@@ -6,6 +6,7 @@ Each row has three runs of 0.5.0 (8f96d5ed) and three of the named commit, in tu
 |---|---|---|---|--:|
 | `bench T1` | a13b7105 | 271,872; 282,639; 307,069 | 324,452; 284,786; 275,092 | 1.01x |
 | The same | 8aacd099 | 226,815; 309,420; 339,536 | 303,787; 303,321; 359,574 | 0.98x |
+| The same, on a busy host | cb1621e3 | 158,448; 183,861; 229,739 | 191,724; 194,347; 386,568 | 1.06x |
 | `bench T1 --set param.partitioning=any` | 30602405 | 256,460; 250,389; 272,631 | 220,116; 213,998; 265,418 | **0.86x** |
 | The same | 62a7f267 | 184,720; 302,896; 283,372 | 264,556; 234,634; 239,427 | **0.84x** |
 | The same, with envelopes of one byte | 91bb6e33 | 263,684; 282,056; 305,170 | 253,259; 235,539; 272,353 | **0.90x** |

@@ -21,7 +21,10 @@ Annexes left the same race for any topic that has just been created, and for any
 - **Fix.** `FirstBatches` notes each batch when its request is parsed, which is before anything can refuse it. A log forgets the note when it takes a batch of that producer, as leader or follower.
   It refuses an unknown producer's batch that follows the noted one, with "not the leader". In 24 topics, every confirmed record was then logged.
 - **Cost.** Two more methods of Kafka are changed at start, and each batch costs a broker three operations on a hash map. A note of a batch that never comes again can hold up a producer that the log has forgotten, for about ten minutes at most.
-- **What remains.** If the first batch goes to one broker and the second to its successor, the successor has no note. By our understanding of the clients, only Java's does that, and it then reports the first as failed. That was not run.
+- **What remains.** If the first batch goes to one broker and the second to its successor, the successor has no note. We had thought that only Java's client does that, which reports the first as failed.
+  **But `all-faults.py` with seed 106001 lost 3,830 confirmed records of librdkafka 2.0.2 in this way.** A new producer's first logged batch in one partition had sequence 3,830, after the brokers had restarted and the leader had changed. The producer confirmed all earlier records, with no offset.
+  We did not see which broker refused the first batch. The find came too late for a fix. One that is left to try would demand sequence 0 of an unknown producer wherever the log cannot have forgotten any.
+  `FirstBatchesTest.norOneThatAnotherBrokerHasRefused` is expected to fail.
 - **Test.** `FirstBatchesTest`.
 
 | Option | Verdict |

@@ -2,7 +2,9 @@ package dev.tidewater.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,6 +16,7 @@ import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.storage.internals.log.UnifiedLog;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,6 +27,21 @@ class FirstBatchesTest {
     @ValueSource(strings = {"12", "13"})
     void noBatchOfAnUnknownProducerPassesOneThatWasRefused(String version, @TempDir Path dir) throws Exception {
         PatchedJvm.assertPasses(Patched.class, dir.toString(), version);
+    }
+
+    @Test
+    @KnownBug(id = "lanes-1", failsWith = "a second batch whose first went to another broker")
+    void norOneThatAnotherBrokerHasRefused(@TempDir Path dir) throws Exception {
+        PatchedJvm.assertPasses(PatchedSuccessor.class, dir.toString());
+    }
+
+    static final class PatchedSuccessor {
+        private PatchedSuccessor() {}
+
+        public static void main(String[] args) throws Exception {
+            BrokerMain.patchKafka();
+            Appends.checkSuccessor(Path.of(args[0], "events-0"));
+        }
     }
 
     static final class Patched {
@@ -53,6 +71,19 @@ class FirstBatchesTest {
                             one -> logged.add(one.firstBatch().producerId() + ":"
                                     + one.firstBatch().baseSequence()));
             assertThat(logged).containsExactly("1:0", "1:1", "2:0", "2:1", "3:2147483647", "3:0", "4:70", "5:0", "5:1");
+        }
+
+        /// This log has lost nothing, so it cannot have forgotten the producer.
+        static void checkSuccessor(Path folder) throws IOException {
+            try (UnifiedLog log = BareLog.open(folder, Map.of())) {
+                log.assignTopicId(Uuid.randomUuid());
+                Appends appends = new Appends(log, (short) 13);
+                appends.append(1, 0);
+
+                assertThat(catchThrowable(() -> appends.append(2, 1)))
+                        .as("the refusal of a second batch whose first went to another broker")
+                        .isNotNull();
+            }
         }
 
         /// The first batch arrives while the broker is not ready, and so does not reach the log.
