@@ -23,8 +23,10 @@ Annexes left the same race for any topic that has just been created, and for any
 - **Cost.** Two more methods of Kafka are changed at start, and each batch costs a broker three operations on a hash map. A note of a batch that never comes again can hold up a producer that the log has forgotten, for about ten minutes at most.
 - **What remains.** If the first batch goes to one broker and the second to its successor, the successor has no note. We had thought that only Java's client does that, which reports the first as failed.
   **But `all-faults.py` with seed 106001 lost 3,830 confirmed records of librdkafka 2.0.2 in this way.** A new producer's first logged batch in one partition had sequence 3,830, after the brokers had restarted and the leader had changed. The producer confirmed all earlier records, with no offset.
-  We did not see which broker refused the first batch. The find came too late for a fix. One that is left to try would demand sequence 0 of an unknown producer wherever the log cannot have forgotten any.
-  `FirstBatchesTest.norOneThatAnotherBrokerHasRefused` is expected to fail.
+  **Second fix.** A broker now refuses an unknown producer's batch that does not begin at 0, until that batch comes again. That costs a producer that the log has forgotten one retry.
+  An outside test paused the leader during new producers' first batches. Before the fix 25 of 240 lost a confirmed record, and with it none of 540 did. Forgotten producers of both clients went on within 0.6 s.
+  **It is still open.** If librdkafka's thread for the former leader stalls for 120 to 450 ms, the second batch comes again before the first, and 12 of 80 producers lost a record. After a stall of 1.5 s, one producer's first batch was still being refused 28 s later.
+  Demanding sequence 0 wherever the log cannot have forgotten a producer was not tried. `FirstBatchesTest.evenIfTheSecondComesAgainBeforeTheFirst` is expected to fail.
 - **Test.** `FirstBatchesTest`.
 
 | Option | Verdict |

@@ -28,7 +28,9 @@ import org.jspecify.annotations.Nullable;
 /// A log lets a producer that it does not know begin at any sequence, since it may have forgotten it. If the broker
 /// becomes ready between two requests, it takes the second, and librdkafka then confirms the first too. So each batch
 /// is noted as it arrives, whatever may refuse it afterwards, and an unknown producer must begin with the earliest that
-/// is noted. See `journal/bugs/lanes-1.md`.
+/// is noted. The first batch may also have gone to another broker. So one that does not begin at 0 is taken only when
+/// it
+/// comes again, by when a client has usually gone back to its first. See `journal/bugs/lanes-1.md`.
 public final class FirstBatches {
     private static final ClassDesc SELF = ClassDesc.of(FirstBatches.class.getName());
     /// A refused batch may be logged elsewhere, and never come again. Its note need only outlast the requests that were
@@ -184,6 +186,10 @@ public final class FirstBatches {
                 // The answer on which every client sends the batch again as it is. See SequenceGaps.
                 throw new NotLeaderOrFollowerException("Producer %d must first send sequence %d again."
                         .formatted(sender.producer(), noted.sequence()));
+            }
+            if (isUnchecked && batch.baseSequence() != 0 && noted.repeat() == null) {
+                throw new NotLeaderOrFollowerException(
+                        "Producer %d must send its earliest batch again.".formatted(sender.producer()));
             }
             return null;
         });

@@ -30,9 +30,14 @@ class FirstBatchesTest {
     }
 
     @Test
-    @KnownBug(id = "lanes-1", failsWith = "a second batch whose first went to another broker")
     void norOneThatAnotherBrokerHasRefused(@TempDir Path dir) throws Exception {
-        PatchedJvm.assertPasses(PatchedSuccessor.class, dir.toString());
+        PatchedJvm.assertPasses(PatchedSuccessor.class, dir.toString(), "1");
+    }
+
+    @Test
+    @KnownBug(id = "lanes-1", failsWith = "a second batch whose first went to another broker")
+    void evenIfTheSecondComesAgainBeforeTheFirst(@TempDir Path dir) throws Exception {
+        PatchedJvm.assertPasses(PatchedSuccessor.class, dir.toString(), "2");
     }
 
     static final class PatchedSuccessor {
@@ -40,7 +45,7 @@ class FirstBatchesTest {
 
         public static void main(String[] args) throws Exception {
             BrokerMain.patchKafka();
-            Appends.checkSuccessor(Path.of(args[0], "events-0"));
+            Appends.checkSuccessor(Path.of(args[0], "events-0"), Integer.parseInt(args[1]));
         }
     }
 
@@ -61,6 +66,7 @@ class FirstBatchesTest {
                 appends.race(1, 0, 1);
                 appends.race(2, 0, 1); // The log is no longer empty.
                 appends.race(3, Integer.MAX_VALUE, 0); // The log has forgotten this producer, and the next.
+                assertThatThrownBy(() -> appends.append(4, 70)).isInstanceOf(NotLeaderOrFollowerException.class);
                 appends.append(4, 70);
                 appends.renumberBehindARefusal(5);
             }
@@ -73,23 +79,28 @@ class FirstBatchesTest {
             assertThat(logged).containsExactly("1:0", "1:1", "2:0", "2:1", "3:2147483647", "3:0", "4:70", "5:0", "5:1");
         }
 
-        /// This log has lost nothing, so it cannot have forgotten the producer.
-        static void checkSuccessor(Path folder) throws IOException {
+        /// This broker has no note of the second producer's first batch.
+        static void checkSuccessor(Path folder, int tries) throws IOException {
             try (UnifiedLog log = BareLog.open(folder, Map.of())) {
                 log.assignTopicId(Uuid.randomUuid());
                 Appends appends = new Appends(log, (short) 13);
                 appends.append(1, 0);
 
-                assertThat(catchThrowable(() -> appends.append(2, 1)))
-                        .as("the refusal of a second batch whose first went to another broker")
-                        .isNotNull();
+                for (int time = 0; time < tries; time++) {
+                    assertThat(catchThrowable(() -> appends.append(2, 1)))
+                            .as("the refusal of a second batch whose first went to another broker")
+                            .isInstanceOf(NotLeaderOrFollowerException.class);
+                }
+                appends.append(2, 0);
+                appends.append(2, 1);
+                assertThat(log.logEndOffset()).isEqualTo(3);
             }
         }
 
         /// The first batch arrives while the broker is not ready, and so does not reach the log.
         private void race(long producer, int first, int second) throws IOException {
             var _ = arrive(producer, first);
-            assertThatThrownBy(() -> append(producer, second)).isInstanceOf(NotLeaderOrFollowerException.class);
+            refuseTwice(producer, (short) 0, second);
             append(producer, first);
             append(producer, second);
             append(producer, first); // A repeat.
@@ -99,11 +110,17 @@ class FirstBatchesTest {
         /// batch before it sends the renumbered ones again.
         private void renumberBehindARefusal(long producer) throws IOException {
             var _ = arrive(producer, 0);
-            assertThatThrownBy(() -> append(producer, 1)).isInstanceOf(NotLeaderOrFollowerException.class);
-            assertThatThrownBy(() -> log.appendAsLeader(arrive(producer, (short) 1, 1), 0))
-                    .isInstanceOf(NotLeaderOrFollowerException.class);
+            refuseTwice(producer, (short) 0, 1);
+            refuseTwice(producer, (short) 1, 1);
             log.appendAsLeader(arrive(producer, (short) 1, 0), 0);
             log.appendAsLeader(arrive(producer, (short) 1, 1), 0);
+        }
+
+        private void refuseTwice(long producer, short epoch, int sequence) {
+            for (int time = 0; time < 2; time++) {
+                assertThatThrownBy(() -> log.appendAsLeader(arrive(producer, epoch, sequence), 0))
+                        .isInstanceOf(NotLeaderOrFollowerException.class);
+            }
         }
 
         private void append(long producer, int sequence) throws IOException {

@@ -51,6 +51,30 @@ class SeedsTest {
     }
 
     @Test
+    @KnownBug(id = "seed-6204627", failsWith = "a savepoint does not end")
+    void anotherFinalSavepointEnds() {
+        assertThat(Seeds.run(6212565, 1, 1, 1).failures()).isEmpty();
+    }
+
+    @Test
+    @KnownBug(id = "seed-6204627", failsWith = "a savepoint does not end")
+    void aThirdFinalSavepointEnds() {
+        assertThat(Seeds.run(6213178, 1, 1, 1).failures()).isEmpty();
+    }
+
+    @Test
+    @KnownBug(id = "seed-6212874", failsWith = "records were not forwarded")
+    void everyRecordIsForwardedAfterATableHasRefusedAChange() {
+        assertThat(Seeds.run(6212874, 1, 1, 1).failures()).isEmpty();
+    }
+
+    @Test
+    @KnownBug(id = "seed-6213144", failsWith = "lacks 1 inputs that have survived")
+    void keptStateHasEveryInputThatSurvived() {
+        assertThat(Seeds.run(6213144, 1, 1, 1).failures()).isEmpty();
+    }
+
+    @Test
     void anEarlyRecordIsSavedWithKafkasOwnTimestamp() {
         assertThat(Seeds.run(5001130, 1, 1, 1).failures()).isEmpty();
     }
