@@ -458,5 +458,6 @@ Seed 99005 also missed `RECOVERS`, since its second resize was not decided in ti
 | `all-faults.py`: repeats, corrected times, incarnations and undone resizes | Each allowance follows the manual, is bounded by the clients' own record, and has a planted fault. The 5 s around a takeover are **looser** than the check was, and wider than the 0.2 s that were seen. |
 | `life.py` reads only a takeover's times from the job's record | Sound. The former pattern also matched an empty field of a restored job, which ended the run in its set-up. |
 | `FirstBatchesTest`, after the second fix of lanes-1 | A forgotten producer is now refused once. The reader found that this alone satisfied three older cases, and advised sending their later batch twice, which they now do. |
+| `RenumberedBatchTest` and `ForgetfulBrokerTest`, after the same fix | Three cases need a broker to take an unknown producer's later batch, which now takes two arrivals. They send it twice, and their assertions are the same. |
 | `KeptStateCounts` ([seed 6002294](bugs/seed-6002294.md)) | Sound. It exempts only an input whose original is lost and that no bin has answered. |
 | The janitor in chains ([seed 6002936](bugs/seed-6002936.md)) | Sound. The check is the same, and a second job can only read what the first one's retention keeps. Those runs no longer trim these sources. |

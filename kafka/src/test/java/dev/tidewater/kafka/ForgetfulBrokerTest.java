@@ -142,6 +142,8 @@ class ForgetfulBrokerTest {
                     .isEqualTo(isSentAgain ? List.of("first", "held up") : List.of("first"));
 
             rig.forgetProducers(partition, Duration.ofMillis(100));
+            // Tidewater's own brokers take a forgotten producer's batch only when it comes again.
+            link.deliverLate("held up");
             link.deliverLate("held up");
 
             return rig.readAll(reader, partition, 0);

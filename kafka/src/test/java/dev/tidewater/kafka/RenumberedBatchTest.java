@@ -40,12 +40,13 @@ class RenumberedBatchTest extends OnSharedBrokers {
     }
 
     /// A partition that has just been added refuses batches until its leader is ready, and so may miss the first.
-    /// That is why Tidewater adds none to a topic that producers write.
+    /// That is why Tidewater adds none to a topic that producers write. Its own brokers take the second batch
+    /// only when that comes again.
     @Test
     void aProducersSecondBatchCanTakeThePlaceOfItsFirst() {
         Partition partition = rig.partition();
         assertThat(rig.readAll(rig.open(), partition, 0)).isEmpty();
-        for (int sequence : List.of(1, 0, 1)) {
+        for (int sequence : List.of(1, 1, 0, 1)) {
             SimpleRecord record = new SimpleRecord(System.currentTimeMillis(), ("batch " + sequence).getBytes(UTF_8));
             var _ = isTaken(
                     partition,
