@@ -95,6 +95,7 @@ row. *Correctness* marks a choice that was made for right results and not for sp
 | [False evictions on a starved machine](overload.md) | Time-outs that stretch, and heartbeats that the link repeats | The last two changes halved the evictions, and were no cure. |
 | [An overloaded store](slow-store.md) | Fewer and larger requests, and checkpoints that give way | Not measured alone. The longest wait fell from 103-146 s to 32-59. One queue has since replaced two of its parts. |
 | [Sharing the store between its uses](store-queue.md) | One queue, with shares of what is in flight | Not measured. |
+| [Where the time goes at full size](where-the-time-goes.md) | Changing how machines wait for each other, before making them compute less | It measures 0.6.0 on 400 workers. Writers were idle for 80% of the time, and a typical alert took 1.2 s. |
 | [Takeovers from S3 on one core](takeovers-at-scale.md) | Reads without the SDK's `getObject`. Three other changes were taken out. | A read takes 0.5 ms of CPU against 1.1 to 1.3. Only standbys met 3 s. |
 | [From 10 to 400 machines](scaling.md) | Paced bursts, and few readers for each lane of an exchange | Four readers, with twice the lanes, took p99 at 50 workers from 307 to 80 ms. Its `Scout` was [removed](backlogs.md). |
 | [Fifty workers, and 400 again](fifty-workers.md) | Fewer ticks, small indexes for Kafka's segments, pacing by mean round trips, and a new checkpoint before a move | Ticks fell from 283 a second in a lane to 17-42, and a drain's peak traffic from 18 times steady to 6. 400 workers still missed: 119 ms against a floor of 50. |
