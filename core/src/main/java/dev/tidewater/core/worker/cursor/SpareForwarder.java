@@ -6,6 +6,7 @@ import dev.tidewater.core.message.ForwardedPlace;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.core.worker.output.DoubtedSinks;
 import dev.tidewater.core.worker.output.Outlet;
 import dev.tidewater.core.worker.schedule.Share;
 import org.jspecify.annotations.Nullable;
@@ -20,18 +21,26 @@ public final class SpareForwarder implements AutoCloseable {
     private final LaneLedger ledger;
     private final BinRunner runner;
     private final Outlet outlet;
+    private final DoubtedSinks doubted;
 
     private @Nullable ForwardedPlace start;
     private @Nullable Cursor cursor;
     /// The one that the cursor follows.
     private int rollback;
 
-    public SpareForwarder(WriterContext context, LaneId lane, LaneLedger ledger, BinRunner runner, Outlet outlet) {
+    public SpareForwarder(
+            WriterContext context,
+            LaneId lane,
+            LaneLedger ledger,
+            BinRunner runner,
+            Outlet outlet,
+            DoubtedSinks doubted) {
         this.context = context;
         this.lane = lane;
         this.ledger = ledger;
         this.runner = runner;
         this.outlet = outlet;
+        this.doubted = doubted;
     }
 
     /// Takes the furthest place that the leader knows, or null if this writer is not to forward.
@@ -53,7 +62,7 @@ public final class SpareForwarder implements AutoCloseable {
                 && start.rollback() == rollback
                 && !runner.splice().isSilent()) {
             runner.setRewinds(ledger.rewinds());
-            outlet.heed(ledger);
+            doubted.heed(ledger);
             cursor = new Cursor(context, lane, runner, (_, _) -> {}, start.place());
             cursor.forwardTo(copy -> outlet.sendNow(Stage.HOUSEKEEPING_BIN, 0, copy));
         }

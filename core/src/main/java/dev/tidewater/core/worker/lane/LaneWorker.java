@@ -39,6 +39,7 @@ import dev.tidewater.core.worker.cursor.SpareForwarder;
 import dev.tidewater.core.worker.holding.BinChanges;
 import dev.tidewater.core.worker.holding.Holding;
 import dev.tidewater.core.worker.output.AckBarrier;
+import dev.tidewater.core.worker.output.DoubtedSinks;
 import dev.tidewater.core.worker.output.EvictionCheck;
 import dev.tidewater.core.worker.output.Outlet;
 import dev.tidewater.core.worker.reject.Rejecter;
@@ -72,6 +73,7 @@ public final class LaneWorker implements AutoCloseable {
     public final Cursors cursors;
     public final BinRunner runner;
     public final EvictionCheck confirmation;
+    private final DoubtedSinks doubted;
     private final Combiner combiner;
     private final WriterContext context;
     private final LedgerReader ledgerReader;
@@ -108,6 +110,7 @@ public final class LaneWorker implements AutoCloseable {
         this.stage = context.layout().stage(id.stage());
         this.runner = new BinRunner(context.layout(), id, context.signer());
         this.outlet = new Outlet(context.log(), context.layout(), id, runner::isTimed);
+        this.doubted = new DoubtedSinks(context.log(), context.layout(), id, outlet);
         this.cursors = new Cursors(context, outlet, runner);
         this.ledgerReader = new LedgerReader(context.log(), context.layout(), id);
         ledgerReader.passSummaries();
@@ -119,7 +122,7 @@ public final class LaneWorker implements AutoCloseable {
         this.holdings = new LaneHoldings(context, id, outlet, loader);
         this.tenures = new Tenures(context, id, ledger, outlet, controls, loader, holdings);
         this.rejecter = new Rejecter(context, id, ledger, runner, holdings, cursors, loader, controls);
-        this.spare = new SpareForwarder(context, id, ledger, runner, outlet);
+        this.spare = new SpareForwarder(context, id, ledger, runner, outlet, doubted);
         this.marker = new Marker(context, id, ledger, cursors, outlet, controls, holdings.changes);
         this.checkpointer = new Checkpointer(context, id, ledger, cursors, outlet, marker, holdings.changes);
         this.saver = new Saver(context, id, ledger, runner, cursors, outlet, checkpointer, loader);
@@ -138,7 +141,7 @@ public final class LaneWorker implements AutoCloseable {
 
     private Cursor newCursor(Checkpoint start) {
         runner.setRewinds(ledger.rewinds());
-        outlet.heed(ledger);
+        doubted.heed(ledger);
         Cursor cursor = new Cursor(context, id, runner, this::onHandoff, start);
         cursors.add(cursor);
         return cursor;
@@ -171,7 +174,7 @@ public final class LaneWorker implements AutoCloseable {
         confirmation.onRead(ledgerReader.position());
         worked |= loader.doWork();
         worked |= tenures.advanceScans();
-        worked |= outlet.compare(COMPARED_PER_CYCLE);
+        worked |= doubted.compare(COMPARED_PER_CYCLE);
         cursors.submit();
         combiner.submit();
         if (isInformed) {
@@ -335,11 +338,11 @@ public final class LaneWorker implements AutoCloseable {
         holdings.checkSome(thoroughly);
         rejecter.tend();
         controls.record(exports.advance());
-        if (thoroughly && outlet.hasDoubts()) {
+        if (thoroughly && !doubted.isEmpty()) {
             ledger.groups().stream()
                     .mapToLong(group -> group.status().current().timeMs())
                     .min()
-                    .ifPresent(outlet::onAllSentBefore);
+                    .ifPresent(doubted::onAllSentBefore);
         }
         if (thoroughly) {
             dropOldVersions();
@@ -492,7 +495,7 @@ public final class LaneWorker implements AutoCloseable {
     public boolean isIdle() {
         return holdings().isEmpty()
                 && !outlet.hasBacklogOver(0)
-                && !outlet.isComparing()
+                && !doubted.isComparing()
                 && confirmation.isIdle()
                 && combiner.isIdle()
                 && loader.isIdle()
@@ -530,7 +533,7 @@ public final class LaneWorker implements AutoCloseable {
                     controls,
                     mayStop ? new LedgerRecord.Stopped(context.writer().id()) : null);
         }
-        var _ = outlet.compare(COMPARED_PER_CYCLE);
+        var _ = doubted.compare(COMPARED_PER_CYCLE);
         boolean isCeased = ceasing.advance();
         return tenures.finishScans() && isCeased;
     }
@@ -548,7 +551,7 @@ public final class LaneWorker implements AutoCloseable {
             bridge.close();
         }
         holdings.close();
-        outlet.close();
+        doubted.close();
         loader.close();
         tenures.close();
         rejecter.close();

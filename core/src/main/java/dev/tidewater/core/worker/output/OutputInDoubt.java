@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /// Of a bin's records with one ordinal, only the last can stand. So an output is sent unless that record equals it, and
 /// lies behind all earlier output of its key. The sink shows both, so an owner needs nothing from the one before it.
 /// Output waits here, in order, while the sink is being read.
-final class OutputInDoubt implements AutoCloseable {
+final class OutputInDoubt implements ChannelWrapper, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(OutputInDoubt.class);
 
     /// Where the records go that the sink lacks.
@@ -74,7 +74,8 @@ final class OutputInDoubt implements AutoCloseable {
         return at == null ? -1 : at.bin() - firstBinNumber;
     }
 
-    void offer(int bin, int generation, Output output) {
+    @Override
+    public void offer(int bin, int generation, Output output) {
         if (isWaiting() || !settle(bin, generation, output)) {
             waiting.add(new Unsent(bin, generation, copyOf(output)));
         }
@@ -112,15 +113,19 @@ final class OutputInDoubt implements AutoCloseable {
         return copy;
     }
 
-    /// Has a barrier stand behind the output that waits here too.
-    void holdUp(AckBarrier barrier) {
+    @Override
+    public void holdUp(AckBarrier barrier) {
         if (isWaiting()) {
             barrier.awaitMore();
             waiting.add(new Behind(barrier));
         }
     }
 
-    /// Whether the lane should take no input for now.
+    @Override
+    public boolean isFull() {
+        return isWaiting();
+    }
+
     boolean isWaiting() {
         return !waiting.isEmpty();
     }
