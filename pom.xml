@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.tidewater</groupId>
   <artifactId>tidewater-parent</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <name>Tidewater</name>
   <description>A stream processor that moves live keyed state in small planned steps.</description>

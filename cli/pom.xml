@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tidewater</groupId>
     <artifactId>tidewater-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>tidewater-cli</artifactId>
   <description>The command line.</description>

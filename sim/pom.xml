@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tidewater</groupId>
     <artifactId>tidewater-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>tidewater-sim</artifactId>
   <description>Runs the protocol under seeded faults.</description>

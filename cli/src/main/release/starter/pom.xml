@@ -8,7 +8,7 @@
   <properties>
     <!-- The unpacked release. Change this if you move the project. -->
     <tidewater.url>${project.baseUri}..</tidewater.url>
-    <tidewater.version>0.6.0</tidewater.version>
+    <tidewater.version>0.7.0</tidewater.version>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
   </properties>

@@ -22,7 +22,10 @@ public final class Rules {
     /// Those of Tidewater 0.6.0.
     public static final int SIXTH = 6;
 
-    public static final int NEWEST = SIXTH;
+    /// Those of Tidewater 0.7.0.
+    public static final int SEVENTH = 7;
+
+    public static final int NEWEST = SEVENTH;
 
     private static final ScopedValue<Integer> DEFINING = ScopedValue.newInstance();
     private static final Map<ClassLoader, Integer> OF_JARS = Collections.synchronizedMap(new WeakHashMap<>());

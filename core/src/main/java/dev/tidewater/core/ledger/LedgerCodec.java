@@ -35,8 +35,8 @@ public final class LedgerCodec {
     public static <T> T decode(byte[] key, byte[] value, Class<T> type) {
         String format = new String(key, UTF_8);
         return switch (format) {
-            case "1", "2", "3", "4", "5", "6" -> Json.read(value, type);
-            case "1z", "2z", "3z", "4z", "5z", "6z" -> Json.read(gunzip(value), type);
+            case "1", "2", "3", "4", "5", "6", "7" -> Json.read(value, type);
+            case "1z", "2z", "3z", "4z", "5z", "6z", "7z" -> Json.read(gunzip(value), type);
             default -> throw new IllegalStateException("ledger format '" + format + "' needs a newer Tidewater");
         };
     }

@@ -11,7 +11,8 @@ public final class Formats {
     public static final int FOURTH = 4;
     public static final int FIFTH = 5;
     public static final int SIXTH = 6;
-    public static final int NEWEST = SIXTH;
+    public static final int SEVENTH = 7;
+    public static final int NEWEST = SEVENTH;
 
     private Formats() {}
 
