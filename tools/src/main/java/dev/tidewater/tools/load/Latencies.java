@@ -76,6 +76,17 @@ public final class Latencies {
         return new Summary(sum.getTotalCount(), ms(sum, 50), ms(sum, 99), ms(sum, 99.9), ms(sum, 100), worst);
     }
 
+    /// How many records had each latency, in microseconds. Unlike percentiles, these add up over machines.
+    public Map<Long, Long> counts(String name, Phase phase) {
+        Map<Long, Long> counts = new TreeMap<>();
+        for (Histogram second : seconds(name).subMap(phase.from(), phase.to()).values()) {
+            second.recordedValues()
+                    .forEach(each ->
+                            counts.merge(each.getValueIteratedTo(), each.getCountAtValueIteratedTo(), Long::sum));
+        }
+        return counts;
+    }
+
     /// The seconds in which something arrived, in order.
     public List<Point> points(String name) {
         return seconds(name).entrySet().stream()

@@ -2,11 +2,8 @@ package dev.tidewater.tools.load;
 
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /// Times the records of some partitions of one output.
@@ -15,18 +12,16 @@ final class Listener implements Client.Handler {
 
     private final Output output;
     private final @Nullable Cohorts cohorts;
-    private final LatencyLog log;
+    private final SecondsRecorder recorder;
     private final long sinceUs;
-    private final Map<String, Histogram> histograms = new HashMap<>();
     private final AtomicLong received = new AtomicLong();
-    private long second;
     private volatile boolean stopped;
 
     /// Records whose latency starts before `sinceUs` belong to an earlier load, and are left out.
     Listener(Output output, @Nullable Cohorts cohorts, LatencyLog log, long sinceUs) {
         this.output = output;
         this.cohorts = cohorts;
-        this.log = log;
+        this.recorder = new SecondsRecorder(log);
         this.sinceUs = sinceUs;
     }
 
@@ -35,10 +30,10 @@ final class Listener implements Client.Handler {
         try (receiver) {
             while (!stopped) {
                 receiver.poll(POLL_NS, this);
-                startSecond(WallClock.nowUs() / 1_000_000);
+                recorder.advance(WallClock.nowUs());
             }
         }
-        startSecond(-1);
+        recorder.flush();
         return received();
     }
 
@@ -49,18 +44,9 @@ final class Listener implements Client.Handler {
             return;
         }
         long nowUs = WallClock.nowUs();
-        startSecond(nowUs / 1_000_000);
         String tag = cohorts == null ? output.name() : cohorts.of(partition.index(), position);
-        histograms.computeIfAbsent(tag, _ -> LatencyLog.newHistogram()).recordValue(Math.max(0, nowUs - startUs));
+        recorder.record(tag, startUs, nowUs);
         received.lazySet(received.getPlain() + 1);
-    }
-
-    private void startSecond(long now) {
-        if (now != second) {
-            histograms.forEach((tag, histogram) -> log.write(tag, second, histogram));
-            histograms.clear();
-            second = now;
-        }
     }
 
     long received() {

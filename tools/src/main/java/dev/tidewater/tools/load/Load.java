@@ -7,6 +7,7 @@ import dev.tidewater.tools.Tasks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -68,10 +69,15 @@ public final class Load {
 
     /// Starts this shard's part of an open-loop load, and writes latencies to `latencyLog`.
     public Run start(double eventsPerSecond, Cohorts cohorts, Path latencyLog) throws IOException {
+        return startAt(Instant.now(), eventsPerSecond, cohorts, latencyLog);
+    }
+
+    /// The same, but it connects now and sends nothing before `time`, so that many machines can begin together.
+    Run startAt(Instant time, double eventsPerSecond, Cohorts cohorts, Path latencyLog) throws IOException {
         if (!(eventsPerSecond > 0)) {
             throw new IllegalArgumentException("the rate must be positive");
         }
-        return new Run(eventsPerSecond, cohorts, new LatencyLog(latencyLog));
+        return new Run(time, eventsPerSecond, cohorts, new LatencyLog(latencyLog));
     }
 
     private long feed(ToLongFunction<Feeder> work) throws InterruptedException {
@@ -130,7 +136,7 @@ public final class Load {
         private final Tasks<Long> feeders;
         private volatile long endUs = Long.MAX_VALUE;
 
-        private Run(double eventsPerSecond, Cohorts cohorts, LatencyLog log) {
+        private Run(Instant time, double eventsPerSecond, Cohorts cohorts, LatencyLog log) {
             this.log = log;
             listeners = new Tasks<>(
                     "listener", settings.threads() * (1 + route.others().size()));
@@ -138,7 +144,8 @@ public final class Load {
             ofScores.addAll(all);
             route.others().forEach(output -> listen(output, null));
             long lingerUs = settings.linger().toNanos() / 1000;
-            feeders = startFeeders(feeder -> feeder.pace(eventsPerSecond, rushHours, lingerUs, () -> endUs));
+            feeders = startFeeders(feeder -> feeder.pace(
+                    eventsPerSecond, rushHours, lingerUs, WallClock.us(time), () -> endUs, new SecondsRecorder(log)));
         }
 
         private void listen(Output output, @Nullable Cohorts cohorts) {
@@ -152,7 +159,12 @@ public final class Load {
 
         /// From now on, most of the events go to a quarter of the lanes, which changes every minute.
         public void beginRushHours() {
-            rushHours.begin(WallClock.nowUs());
+            rushHours.set(WallClock.nowUs(), Long.MAX_VALUE, RushHours.USUAL_TURN);
+        }
+
+        /// The same for one phase, with a change after each `turn`.
+        public void planRushHours(Latencies.Phase phase, Duration turn) {
+            rushHours.set(phase.from() * 1_000_000, phase.to() * 1_000_000, turn);
         }
 
         public long scoresReceived() {

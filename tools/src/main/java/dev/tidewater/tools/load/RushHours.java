@@ -1,24 +1,30 @@
 package dev.tidewater.tools.load;
 
-/// Load that moves between four time zones. Every fourth lane is in the same zone, and each minute the next zone sends
+import java.time.Duration;
+
+/// Load that moves between four time zones. Every fourth lane is in the same zone, and in each turn the next zone sends
 /// 70% of all events. Keys that are hashed would spread a zone over all bins, so this is the hard case.
 final class RushHours {
+    static final Duration USUAL_TURN = Duration.ofMinutes(1);
+
     private static final int ZONES = 4;
     private static final double RUSH_SHARE = 0.7;
-    private static final long TURN_US = 60_000_000;
 
-    private volatile long fromUs = Long.MAX_VALUE;
+    private record Span(long fromUs, long untilUs, long turnUs) {}
 
-    void begin(long nowUs) {
-        fromUs = nowUs;
+    private volatile Span span = new Span(0, 0, 1);
+
+    void set(long fromUs, long untilUs, Duration turn) {
+        span = new Span(fromUs, untilUs, turn.toNanos() / 1000);
     }
 
     /// What a lane sends, over what it would with an even load.
     double factor(int lane, long nowUs) {
-        long sinceUs = nowUs - fromUs;
-        if (sinceUs < 0) {
+        Span now = span;
+        if (nowUs < now.fromUs || nowUs >= now.untilUs) {
             return 1;
         }
-        return ZONES * (sinceUs / TURN_US % ZONES == lane % ZONES ? RUSH_SHARE : (1 - RUSH_SHARE) / (ZONES - 1));
+        boolean rushes = (nowUs - now.fromUs) / now.turnUs % ZONES == lane % ZONES;
+        return ZONES * (rushes ? RUSH_SHARE : (1 - RUSH_SHARE) / (ZONES - 1));
     }
 }

@@ -7,7 +7,10 @@ final class WallClock {
     private WallClock() {}
 
     static long nowUs() {
-        Instant now = Instant.now();
-        return now.getEpochSecond() * 1_000_000 + now.getNano() / 1000;
+        return us(Instant.now());
+    }
+
+    static long us(Instant time) {
+        return time.getEpochSecond() * 1_000_000 + time.getNano() / 1000;
     }
 }

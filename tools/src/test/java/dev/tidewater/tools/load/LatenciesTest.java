@@ -50,6 +50,16 @@ class LatenciesTest {
     }
 
     @Test
+    void jsonCountsEachLatencyWithinItsPhase() throws IOException {
+        Latencies merged = Latencies.read(List.of(
+                log("alerts", START, 100, 3), log("alerts", START + 1, 100, 4), log("alerts", START + 2, 200, 5)));
+
+        assertThat(ReportCommand.json(merged, List.of(new Latencies.Phase("first", START, START + 2))))
+                .contains("{\"phase\":\"first\",\"output\":\"alerts\",\"counts\":{\"100\":7}}")
+                .contains("\"second\":" + (START + 2) + ",\"count\":5");
+    }
+
+    @Test
     void aScoreCountsAsMovedByItsGeneration() {
         Cohorts cohorts = new Cohorts(List.of(4, 9), BitSet.valueOf(new long[] {1L << 7}));
 
