@@ -1,11 +1,16 @@
 # shellcheck shell=bash disable=SC2154
 # A run at full density: seed, copy, load, a move, a kill, and the check. On every machine at once, in the environment
-# that host.sh describes:   many-machines/host.sh source full-density/run.sh
+# that many-machines/README.md describes:   many-machines/host.sh source full-density/run.sh
 STEADY=25 MOVE=45 KILL=75 END=105
-killed=5
+killed=5 LOGS=$RESULTS PATIENCE=3600
 
 status() { call GET status | jq -c "$1"; }
 stamp() { echo "$((SECONDS / 60)):$(printf %02d $((SECONDS % 60))) $*"; }
+# await WHAT DEADLINE
+await() {
+    until status_has '.movesPending == 0' || ((EPOCHSECONDS >= zero + $2)); do sleep 1; done
+    echo "$((EPOCHSECONDS - zero)) $1 $(status '{term, movesPending, handoffs, handoffsFellBack, binsWithoutStandby, problems: .problems[:2]}')"
+}
 # The other machines learn of each step from a file in the store.
 sign_url() { echo "http://${stores[0]}:5334/tidewater/signs/$1"; }
 s3() { curl -sf -m 5 --aws-sigv4 aws:amz:us-east-1:s3 -H "x-amz-content-sha256: UNSIGNED-PAYLOAD" -K <(echo "user = $AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY") "$@"; }
@@ -83,11 +88,13 @@ run_seeded() {
     vmstat -t 5 $((END / 5 + 3)) >"$RESULTS/vmstat.txt" &
     if own_workers | grep -qx $killed; then at $KILL && kill -KILL "$(cat "$DIR/$(worker $killed).pid")" & fi
     if directs; then direct_dense >"$RESULTS/moves.txt" & fi
-    at 0 && load --duration "${END}s" --watch "$(worker $killed)" --patience 2m --log "$RESULTS/run.hlog"
+    at 0 && load $((END + 600)) --duration "${END}s" --watch "$(worker $killed)" --patience 2m --log "$RESULTS/run.hlog" | tail -n 1
     if directs; then sleep 15 && announce ended; fi
     heard ended >/dev/null
     df -h "$DIR" && stamp ran
-    verify
+    # The checkers need the workers' memory.
+    for index in $(own_workers); do end "$(worker "$index")"; done
+    check
     stamp verified
 }
 

@@ -1,48 +1,41 @@
 #!/usr/bin/env bash
-# host.sh STEP [UNIX_TIME]   does this machine's part of a step. Run each step on all machines at once, in this order:
-#   stolen, clocks, prepare, measure TIME, stop
-# The environment names this machine (HOST), the machines of each role (BROKERS, STORES, COORDINATORS, CLIENTS and
-# WORKERS), the programs (JAVA_HOME, TIDEWATER, GARAGE), and folders for data (DIR) and for logs and results (RESULTS).
+# host.sh STEP   does this machine's part of a step. Run each on all machines at once, and wait for all before the next:
+#   qualify, prepare, measure, verify, stop
+# README.md lists what the environment must name, and settings.sh what it may.
 set -u
-here=$(dirname "$(readlink -f "$0")") zero=$(date +%s)
-read -ra brokers <<<"$BROKERS"
-read -ra stores <<<"$STORES"
-read -ra coordinators <<<"$COORDINATORS"
-read -ra clients <<<"$CLIENTS"
-read -ra machines <<<"$WORKERS"
-per_machine=${PER_MACHINE:-1}
-workers=${COUNT:-$((${#machines[@]} * per_machine))}
-export TIDEWATER_TOKEN=0123456789abcdef0123456789abcdef
-export AWS_ACCESS_KEY_ID=GK${TIDEWATER_TOKEN:0:24} AWS_SECRET_ACCESS_KEY=$TIDEWATER_TOKEN$TIDEWATER_TOKEN
+here=$(dirname "$(readlink -f "$0")")
+: "${HOST:?names this machine}" "${DIR:?names a folder for its data}" "${RESULTS:?names a folder for its results}"
+LOGS=${LOGS:-$DIR/logs}
+
+fail() {
+    echo "$HOST: $*" >&2
+    exit 1
+}
+
+python() { python3 -B "$here/$1.py" "${@:2}"; }
+
+mkdir -p "$RESULTS"
+case ${1:-} in
+qualify) exec python3 -B "$here/qualify.py" "$HOST" >"$RESULTS/qualify.json" ;;
+prepare) [ -z "$(ls -A "$DIR" 2>/dev/null)" ] || fail "$DIR is not empty. End an earlier run with the step stop." ;;
+stop)
+    [ -e "$DIR/fleet.conf" ] || exit 0
+    # The id of a server that has ended may be another program's by now.
+    cat "$DIR"/*.pid 2>/dev/null | while read -r pid; do [ ! "/proc/$pid/cwd" -ef "$DIR" ] || kill -KILL "$pid"; done
+    sleep 1
+    exec rm -rf "$DIR"
+    ;;
+measure | verify | source) ;;
+*) fail "The steps are qualify, prepare, measure, verify and stop." ;;
+esac
+
+# shellcheck source=settings.sh
+. "$here/settings.sh"
 # shellcheck source=servers.sh
 . "$here/servers.sh"
+# shellcheck source=script.sh
+. "$here/script.sh"
 # shellcheck source=trial.sh
 . "$here/trial.sh"
-
-# Prints this machine's place among the given ones, and fails if it has none.
-place() {
-    local index=0 host
-    for host; do
-        [ "$host" != "$HOST" ] || { echo $index && return; }
-        index=$((index + 1))
-    done
-    return 1
-}
-
-# The numbers of this machine's workers. Neighbours own parts of one lane, and share a machine.
-own_workers() {
-    local machine
-    machine=$(place "${machines[@]}") || return 0
-    seq $(((machine * workers + ${#machines[@]} - 1) / ${#machines[@]})) \
-        $((((machine + 1) * workers + ${#machines[@]} - 1) / ${#machines[@]} - 1))
-}
-
-worker() { printf 'worker-%04d' "$1"; }
-tidewater() { "$TIDEWATER" "$@" --config "$DIR/fleet.conf"; }
-call() {
-    curl -s -m 20 -X "$1" -H @<(echo "Authorization: Bearer $TIDEWATER_TOKEN") "http://${coordinators[0]}:7001/api/$2"
-}
-directs() { [ "$HOST" = "${coordinators[0]}" ]; }
-
-mkdir -p "$DIR" "$RESULTS"
+[[ $1 != measure && $1 != verify ]] || [ -e "$DIR/settings" ] || fail "This machine has not been prepared."
 "$@"

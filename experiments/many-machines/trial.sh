@@ -1,155 +1,157 @@
 # shellcheck shell=bash disable=SC2154
-# The load, moves and faults, for host.sh. RATE, VEHICLES and STATE size the load.
+# The steps prepare, measure and verify, for host.sh.
 
-# Seconds into the run at which each phase begins. With END=120 the run has no faults, and with END=60 no drain.
-STEADY=30 MOVE=60 RETURN=${RETURN:-120}
-KILL=$((RETURN + 25)) SLOW=$((RETURN + 50)) LOSS=$((RETURN + 80)) END=${END:-$((RETURN + 110))}
-# The floor comes before the run. Its first 20 seconds do not count.
-FLOOR=-40
-paused=$((workers * 3 / 10 + 1)) killed=$((workers * 6 / 10 + 1)) slowed=$((workers * 8 / 10 + 1))
-
-at() { sleep "$(awk -v due=$((zero + $1)) -v now="$EPOCHREALTIME" 'BEGIN {print (due > now ? due - now : 0)}')"; }
-note() { echo "$(($(date +%s) - zero)) $*"; }
+# How long after the end of its sending a load may wait for scores.
+LAST_SCORES_S=60
 
 # A heap that grows would stall on fresh pages, and that would look like the job's latency.
+# load SECONDS OPTION...   gives up after so long.
 load() {
     local shard
     shard=$(place "${clients[@]}") || return 0
     # shellcheck disable=SC2086
-    JAVA_TOOL_OPTIONS="-Xms512m -Xmx512m -XX:+AlwaysPreTouch" tidewater load --shard "$shard/${#clients[@]}" --rate "$RATE" \
-        --vehicles "$VEHICLES" --state "$STATE" --seed "${SEED:-1}" ${LOAD_OPTIONS:-} "$@" 2>>"$RESULTS/load.log" | tail -n 1
+    JAVA_TOOL_OPTIONS="-Xms512m -Xmx512m -XX:+AlwaysPreTouch" timeout "$1" "$KIT/$LOAD_BUILD/bin/tidewater" load \
+        --config "$DIR/fleet.conf" --shard "$shard/${#clients[@]}" --rate "$RATE" --vehicles "$VEHICLES" --state "$STATE" \
+        --seed "$SEED" $LOAD_OPTIONS "${@:2}" 2>>"$LOGS/load.log"
 }
+until_second() { echo $((zero + $1 - EPOCHSECONDS)); }
 
-# Alerts and windows are timed across two clocks.
-clocks() {
-    if directs; then "$here/clocks"; else sleep 2 && "$here/clocks" "${coordinators[0]}" | tee "$RESULTS/clock.txt"; fi
-}
+keeps_time() { [ "$HOST" = "$timekeeper" ]; }
+serve_clock() { end clock && launch clock python3 -B "$here/clock.py" serve "$1"; }
 
-# The share of the processors' time that the host takes away while all are busy.
-stolen() {
-    local core
-    for ((core = 0; core < $(nproc); core++)); do timeout 5 sh -c 'while :; do :; done' & done
-    vmstat 4 2 | awk 'END {print $17 "% stolen"}'
-    wait
-}
-
-prefill() {
-    if directs; then tidewater load --floor --duration 0s; fi
-    place "${clients[@]}" >/dev/null || return 0
-    until call GET status | grep -q '"running":true'; do sleep 3; done
-    load --prefill --duration 0s --patience 3m
-    note prefilled
+prepare() {
+    read_script
+    rm -f "$RESULTS"/{digest.json.xz,logs.txt.xz}
+    trap keep_logs EXIT
+    configure
+    keep_settings
+    if keeps_time || among "${brokers[@]}"; then serve_clock 0; fi
+    if [ "$SET_CLOCKS" = 1 ] && ! keeps_time; then python clock set "$timekeeper" "$PATIENCE" || fail "The clock was not set."; fi
+    start
+    if directs; then
+        retry status_has ".running and (.workers | length) == $workers"
+        echo "Running after $SECONDS s."
+        retry tidewater load --floor --duration 0s
+    fi
+    among "${clients[@]}" || return 0
+    retry status_has .running
+    load $((PATIENCE - SECONDS)) --prefill --duration 0s --patience 3m || fail "The prefill failed: $(tail -n 2 "$LOGS/load.log")"
+    retry status_has '.binsWithoutStandby == 0 and .movesPending == 0'
+    [ "$HOST" != "${clients[0]}" ] || python clock link "$timekeeper" >"$DIR/link.json"
+    echo "Prefilled after $SECONDS s."
 }
 
 # A bare relay stands in for each worker, on its machine.
 floor() {
     local index
     for index in $(own_workers); do
-        at $((FLOOR - 5))
-        JAVA_TOOL_OPTIONS="-Xms256m -Xmx256m -XX:+AlwaysPreTouch" tidewater load relay --shard "$index/$workers" \
-            --duration 47s >>"$RESULTS/relay.txt" 2>&1 &
+        JAVA_TOOL_OPTIONS="-Xms256m -Xmx256m -XX:+AlwaysPreTouch" launch "relay-$index" "$KIT/$BUILD/bin/tidewater" \
+            load relay --config "$DIR/fleet.conf" --shard "$index/$workers" --duration 10m
     done
-    at $FLOOR && load --floor --no-relay --duration 33s --patience 3s --log "$RESULTS/floor.hlog"
+    load "$(until_second 0)" --floor --no-relay --start-at $((zero + FLOOR_LOAD)) --duration $((FLOOR_TO - FLOOR_LOAD))s \
+        --patience 4s --log "$LOGS/floor.hlog" >"$LOGS/floor.txt"
+    at $((FLOOR_TO + 7))
+    for index in $(own_workers); do end "relay-$index"; done
 }
 
-# Keeps what the report needs to say where the time went.
-observe() {
-    local second pid
-    echo "$zero" >"$RESULTS/zero"
-    echo "FLOOR=$FLOOR STEADY=$STEADY MOVE=$MOVE RETURN=$RETURN KILL=$KILL SLOW=$SLOW LOSS=$LOSS" >"$RESULTS/phases"
-    "$here/sample" $((zero + FLOOR)) $((zero + END)) >"$RESULTS/machine.jsonl" &
-    if pid=$(cat "$DIR"/broker-*.pid 2>/dev/null); then
-        timeout $((zero + END + 2 - $(date +%s))) "$JAVA_HOME/bin/java" -XX:+UseSerialGC -XX:TieredStopAtLevel=1 \
-            "$here/BrokerCounts.java" "$pid" >"$RESULTS/requests.jsonl" &
-    fi
-    directs || return 0
-    for ((second = FLOOR; second <= END; second += 1 + workers / 200)); do
-        at $second && echo "{\"second\":$((zero + second)),\"status\":$(call GET status | grep . || echo null)}"
-    done | gzip -1 >"$RESULTS/status.jsonl.gz" &
-}
-
-# await WHAT DEADLINE
-await() {
-    until call GET status | grep -q '"movesPending":0,' || [ "$(date +%s)" -ge $((zero + $2)) ]; do sleep 1; done
-    note "$1 $(call GET status | jq -c '{term, movesPending, handoffs, handoffsFellBack, binsWithoutStandby, problems: .problems[:2]}')"
-}
-
-# Drains every tenth worker, and then gives them their share back.
-direct() {
-    local index
-    await ready 0
-    [ "$END" -gt $MOVE ] || return 0
-    at $MOVE
-    for ((index = 2; index < workers; index += 10)); do call POST "drain?worker=$(worker $index)"; done |
-        jq -sc '{bins: map(.bins) | add, bytes: map(.bytes) | add, copyBytes: map(.copyBytes) | add}'
-    await drained $((RETURN - 5))
-    [ "$END" -gt $RETURN ] || return 0
-    at $((RETURN - 4))
-    for ((index = 2; index < workers; index += 10)); do call POST "undrain?worker=$(worker $index)" >/dev/null; done
-    at $RETURN && call POST rebalance | jq -c '{bins, bytes, copyBytes, expectedMs}'
-    await rebalanced $((KILL - 1))
-    at "$END" && await ended "$END"
-}
-
-# One in twenty is lost. Two of those share a lane, and so some bins' only copies, as is likely among hundreds.
-is_lost() { [ "$1" = 6 ] || { [ $(($1 % 20)) = 5 ] && [ $(($1 + 20)) -lt $((workers > 25 ? workers : 26)) ]; }; }
-
-# slow PID   lets a process run for a tenth of the next 20 s.
-slow() {
-    local until=$((SECONDS + 20))
-    while ((SECONDS < until)); do
-        kill -STOP "$1" && sleep 0.09
-        kill -CONT "$1" && sleep 0.01
-    done
-}
-
-# One worker is paused for 10 s during the second move, one is killed, one is slowed, and then many are killed.
-suffer() {
-    local pid
-    [ "$END" -gt $RETURN ] || return 0
-    pid=$(cat "$DIR/$(worker "$1").pid")
-    if [ "$1" = $paused ]; then
-        at $((RETURN + 1)) && kill -STOP "$pid"
-        at $((RETURN + 11)) && kill -CONT "$pid"
-    elif [ "$1" = $killed ]; then
-        at $KILL && kill -KILL "$pid"
-    elif [ "$1" = $slowed ]; then
-        at $SLOW && slow "$pid"
-    elif is_lost "$1"; then
-        at $LOSS && kill -KILL "$pid"
-    fi
-}
-
+# It connects before the floor is timed, since that can take half a minute.
 run() {
-    local index
-    for index in $(own_workers); do suffer "$index" & done
-    if directs; then at 0 && direct | tee "$RESULTS/moves.txt"; fi
-    at 0 && load --duration "${END}s" --watch "$(worker $paused),$(worker $killed),$(worker $slowed)" --log "$RESULTS/run.hlog"
+    load "$(until_second $((END + LAST_SCORES_S)))" --start-at "$zero" --duration "${END}s" "${rush[@]}" --log "$LOGS/run.hlog" \
+        --watch "$({ victims pause && victims kill && victims slow-worker; } | paste -sd,)" >"$LOGS/run.txt"
 }
 
-# The workers make way, and each of their first machines, or of CHECKERS, checks one lane.
-# Wait until the last windows have closed.
-verify() {
-    local shard checkers
-    read -ra checkers <<<"${CHECKERS:-${machines[*]:0:LANES}}"
-    cat "$DIR"/worker-*.pid 2>/dev/null | xargs -r kill -KILL 2>/dev/null
-    shard=$(place "${checkers[@]}") || return 0
-    JAVA_TOOL_OPTIONS="-Xmx${CHECKER_HEAP:-2500m} -Xmn400m" tidewater verify --shard "$shard/${#checkers[@]}" --run last \
-        --patience 3m >"$RESULTS/verify.txt" 2>&1
-    note verified
+# trace NAME INPUT OUTPUT FIELD UNTIL   follows a sample of this load machine's first lane.
+trace() {
+    "${java[@]}" -XX:+UseZGC -Xms256m -Xmx256m "$here/Tracer.java" "$bootstrap" "$2" "$3" "$4" "$(place "${clients[@]}")" \
+        $((zero + $5)) >"$LOGS/$1.trace" 2>>"$LOGS/tracer.log"
 }
 
-prepare() {
-    start && note started
-    prefill
+poll_status() {
+    local second
+    for ((second = FLOOR_FROM; second <= END; second += 5)); do
+        at $second && echo "{\"second\":$((zero + second)),\"status\":$(call GET status | grep . || echo null)}"
+    done | gzip -1 >"$LOGS/status.jsonl.gz"
+    call GET moves >"$LOGS/moves.json"
 }
 
-# measure TIME   The run begins at that Unix time. It should be a multiple of 10, 50 s away or more, and after the store has
-# taken the prefill. With UNCHECKED=1 it only counts the scores.
+# Starts the instruments, which all end by themselves.
+observe() {
+    local index from=$((zero + FLOOR_FROM)) to=$((zero + END))
+    python sample $from $to >"$LOGS/machine.jsonl" &
+    if among "${brokers[@]}" "${clients[@]}"; then python clock follow "$timekeeper" $to "$SET_CLOCKS" >"$LOGS/offsets.jsonl" & fi
+    if index=$(place "${brokers[@]}"); then
+        "${small_java[@]}" "$here/BrokerRequests.java" "$(cat "$DIR/broker-$index.pid")" $to >"$LOGS/requests.jsonl" &
+        timeout "$LEAD" "${small_java[@]}" "$here/Topics.java" "$bootstrap" lanes >"$LOGS/lanes.json"
+    fi
+    if index=$(place "${clients[@]}"); then
+        python clock trips "${brokers[index % ${#brokers[@]}]}" $to >"$LOGS/trips.jsonl" &
+        { trace floor fleet.floor.in fleet.floor.out 7 $FLOOR_TO && trace run fleet.telemetry fleet.scores 6 $((END + 2)); } &
+    fi
+    if directs; then
+        call GET 'owners?stage=0' | jq -c --argjson size $(((BINS + LANES - 1) / LANES)) \
+            'group_by(.bin / $size | floor) | map(map(.worker) | unique)' >"$LOGS/owners.json"
+        poll_status &
+    fi
+} 2>>"$LOGS/instruments.log"
+
+describe() {
+    local index nodes=()
+    if index=$(place "${brokers[@]}"); then nodes+=("broker-$index"); fi
+    if index=$(place "${coordinators[@]}"); then nodes+=("coordinator-$index"); fi
+    if index=$(place "${stores[@]}"); then nodes+=("store-$index"); fi
+    if index=$(place "${clients[@]}"); then nodes+=("load-$index"); fi
+    for index in $(own_workers); do nodes+=("$(worker "$index")"); done
+    printf '%s\n' "floor $FLOOR_FROM $FLOOR_TO" "${phases[@]}" | jq -Rn --arg host "$HOST" --arg nodes "${nodes[*]}" \
+        --arg build "$BUILD ($(cat "$KIT/$BUILD/commit"))" --arg profile "$PROFILE" --arg state "$STATE" --arg settings "$SETTINGS $LOAD_OPTIONS" \
+        --argjson run "{\"zero\":$zero,\"rate\":$RATE,\"vehicles\":$VEHICLES,\"lanes\":$LANES,\"bins\":$BINS,\"seed\":$SEED,
+            \"clocks_set\":$SET_CLOCKS,\"checkers\":${#checkers[@]},\"counts\":{\"broker\":${#brokers[@]},\"worker\":$workers,
+            \"coordinator\":${#coordinators[@]},\"store\":${#stores[@]},\"load\":${#clients[@]}}}" \
+        '{$host, nodes: ($nodes | split(" ")), run: ($run + {$build, $profile, $state, $settings,
+            phases: [inputs | split(" ") | {name: .[0], from: (.[1] | tonumber), to: (.[2] | tonumber), events: .[3:]}]})}'
+}
+
+# The ends of the logs, cut short so that hundreds of machines' results stay small.
+keep_logs() { tail -v -c 100000 "$LOGS"/*.{log,txt} 2>/dev/null | xz >"$RESULTS/logs.txt.xz"; }
+digest() { python digest "$DIR" "$LOGS" "$KIT/$LOAD_BUILD/bin/tidewater" "$RESULTS/digest.json.xz"; }
+
+# Nothing is stopped here but the script's victims, so a machine that ends early cannot harm a load that ends late.
 measure() {
-    zero=$1
+    local loading answered
+    read_script
+    rm -f "$LOGS"/*.{jsonl,hlog,trace,txt}
+    rm -f "$RESULTS/digest.json.xz"
+    trap keep_logs EXIT
+    if keeps_time; then serve_clock $(((EPOCHSECONDS + LEAD - FLOOR_LOAD + 9) / 10 * 10)); fi
+    zero=$(python clock zero "$timekeeper" 60) || fail "The run has begun without this machine, or not at all."
+    describe >"$LOGS/about.json"
+    floor &
+    run &
+    loading=$!
     observe
-    floor
-    run
-    [ -n "${UNCHECKED:-}" ] || { at $((END + 18)) && verify; }
+    play
+    wait $loading && answered=yes
+    wait
+    digest || fail "The digest failed."
+    [ -v answered ] || fail "The load failed: $(tail -qn 1 "$LOGS/run.txt" "$LOGS/load.log")"
+    [ "$HOST" != "${clients[0]}" ] || tail -n 1 "$LOGS/run.txt"
+}
+
+# The first of the workers' machines check a lane each. The job runs on, so that its last windows close.
+checkers=("${machines[@]:0:LANES}")
+check() {
+    local shard
+    shard=$(place "${checkers[@]}") || return 0
+    JAVA_TOOL_OPTIONS="-Xmx$CHECKER_HEAP -Xmn400m" timeout "$PATIENCE" "$KIT/$BUILD/bin/tidewater" verify --config "$DIR/fleet.conf" \
+        --shard "$shard/${#checkers[@]}" --run "at-$zero" --patience 3m >"$LOGS/verify.txt" 2>&1
+    echo $? >"$LOGS/verify-code.txt"
+}
+
+verify() {
+    zero=$(jq -e .run.zero "$LOGS/about.json") || fail "Nothing has been measured."
+    among "${checkers[@]}" || return 0
+    trap keep_logs EXIT
+    check
+    digest
+    [ "$(cat "$LOGS/verify-code.txt")" = 0 ] || fail "Not verified: $(tail -n 1 "$LOGS/verify.txt")"
+    echo "Verified after $SECONDS s."
 }
