@@ -78,6 +78,33 @@ class DemotionTest {
                 .isLessThan(30);
     }
 
+    /// Every worker's output waits for the exchange's broker, and so would a takeover's fence.
+    @ParameterizedTest
+    @ValueSource(longs = {50, 200})
+    void aSlowWorkerIsNotEvictedForAReleaseThatWaitsForBrokersForWhichOthersWaitToo(long periodMs) {
+        Object exchange = scene.world
+                .brokers()
+                .partition(new Partition(scene.world.layout().stage(1).topic(), 0));
+        var _ = scene.world.network().slow((from, _) -> exchange.equals(from), () -> 800 * MS);
+        scene.feed(2);
+        var _ = victim.machine().throttle(periodMs * MS);
+        scene.feed(15, 40);
+
+        assertThat(demoted()).containsExactly("w1");
+        assertThat(view().bins()).isZero();
+        assertThat(view().evicted()).isNull();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"50, false", "200, true"})
+    void itIsEvictedOnlyIfThatIsQuickerThanItsRelease(long periodMs, boolean isEvicted) {
+        var _ = victim.machine().throttle(periodMs * MS);
+        scene.feed(5, 40);
+
+        assertThat(view().bins()).isZero();
+        assertThat(view().evicted() != null).isEqualTo(isEvicted);
+    }
+
     /// For a moment afterwards it gets no input and is woken late, as when much has piled up on its machine.
     @Test
     void oneLongStallDemotesNobodyButASecondDoes() {

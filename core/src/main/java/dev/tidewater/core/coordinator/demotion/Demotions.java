@@ -7,7 +7,6 @@ import dev.tidewater.core.coordinator.cluster.ClusterRecord;
 import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.load.Delays;
-import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.model.BinSet;
@@ -28,8 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /// Takes a slow worker's bins from it, and keeps it without any until it has passed a trial as a follower.
 ///
-/// Its bins go to their standbys at once. If it does not release them promptly it is evicted, so a wrong guess costs at
-/// most a takeover. A worker that keeps falling silent is put on trial too, instead of being given bins to lose again.
+/// Its bins go to their standbys at once. [Releases] says whether it is waited for.
+/// A worker that keeps falling silent is put on trial too, instead of being given bins to lose again.
 public final class Demotions {
     private static final Logger LOG = LoggerFactory.getLogger(Demotions.class);
     /// The first trial, in times the silence that gets a writer evicted.
@@ -41,9 +40,6 @@ public final class Demotions {
     private static final int MOST_TRIALS = 30;
     /// One worker in so many may be demoted within the time of a first trial, and at least one.
     private static final int WORKERS_PER_DEMOTION = 50;
-
-    /// An owner gets a further millisecond for so many bins. A healthy one releases three times as many.
-    private static final int RELEASES_PER_MS = 10;
 
     private static final long FORGIVE_MS = 3_600_000;
 
@@ -60,16 +56,6 @@ public final class Demotions {
         }
     }
 
-    private static final class Handover {
-        final Slowness.Finding finding;
-        /// Set once the ledgers show all of its assignments.
-        long deadlineMs = Long.MAX_VALUE;
-
-        Handover(Slowness.Finding finding) {
-            this.finding = finding;
-        }
-    }
-
     private final ClusterLedger ledger;
     private final Roster roster;
     private final Layout layout;
@@ -81,7 +67,7 @@ public final class Demotions {
     /// Each worker's latest, until it is forgiven.
     private final Map<String, Trial> trials = new HashMap<>();
 
-    private final Map<Member, Handover> handovers = new LinkedHashMap<>();
+    private final Map<Member, Slowness.Finding> handovers = new LinkedHashMap<>();
 
     /// For each writer whose code is cold, how long the job has had no input since it came.
     private Map<Member, Long> idleMs = Map.of();
@@ -111,7 +97,7 @@ public final class Demotions {
                     .filter(_ -> roster.isDemoted(owner) || mayDemoteAnother())
                     .ifPresent(finding -> {
                         demote(owner, finding.reason());
-                        handovers.put(owner, new Handover(finding));
+                        handovers.put(owner, finding);
                         var _ = assign(owner, finding);
                     });
         }
@@ -166,30 +152,14 @@ public final class Demotions {
     }
 
     /// Moves the handovers on.
-    ///
-    /// @param mayEvict whether an owner that does not release is itself to blame
-    public void sweep(boolean mayEvict) {
-        handovers
-                .entrySet()
-                .removeIf(each -> each.getKey().isDoomed() || advance(each.getKey(), each.getValue(), mayEvict));
+    public void sweep() {
+        handovers.entrySet().removeIf(each -> each.getKey().isDoomed() || isOver(each.getKey(), each.getValue()));
     }
 
-    /// Returns whether the handover is over.
-    private boolean advance(Member owner, Handover handover, boolean mayEvict) {
-        if (handover.deadlineMs == Long.MAX_VALUE) {
-            if (!assign(owner, handover.finding)) {
-                return false;
-            }
-            handover.deadlineMs = clock.nowMs()
-                    + roster.silenceLimitMs() / handover.finding.degree().releaseParts
-                    + owner.count(LaneShare::head) / RELEASES_PER_MS;
-        }
-        boolean hasReleased = owner.holdings().values().stream()
-                .allMatch(share -> share.newest().containsAll(share.head()));
-        if (!hasReleased && mayEvict && clock.nowMs() >= handover.deadlineMs) {
-            roster.doom(owner, "it is slow, and did not release its bins");
-        }
-        return hasReleased;
+    private boolean isOver(Member owner, Slowness.Finding finding) {
+        return assign(owner, finding)
+                && owner.holdings().values().stream()
+                        .allMatch(share -> share.newest().containsAll(share.head()));
     }
 
     /// Returns whether the ledgers show all that there is to assign.

@@ -33,10 +33,10 @@ final class Slowness {
 
     /// A great delay is acted on sooner than a small one.
     enum Degree {
-        GRAVE(3, 1, 5, 5),
-        MILD(3, 4, 30, 3),
+        GRAVE(3, 1, 5),
+        MILD(3, 4, 30),
         /// It keeps up on average, but its thread is stopped again and again. The delay is the longest such pause.
-        STUTTERING(5, 1, 75, 3);
+        STUTTERING(5, 1, 75);
 
         /// It has the delay in so many spans of reports in a row.
         private final int spans;
@@ -44,14 +44,11 @@ final class Slowness {
         private final int reportsPerSpan;
         /// A delay counts from one part in so many of the silence that gets a writer evicted.
         private final int delayParts;
-        /// Likewise for how long the owner may take to release its bins.
-        final int releaseParts;
 
-        Degree(int spans, int reportsPerSpan, int delayParts, int releaseParts) {
+        Degree(int spans, int reportsPerSpan, int delayParts) {
             this.spans = spans;
             this.reportsPerSpan = reportsPerSpan;
             this.delayParts = delayParts;
-            this.releaseParts = releaseParts;
         }
 
         private long ownedMs(Sample report) {

@@ -23,7 +23,8 @@ public final class Delays {
     public static final int KEPT_REPORTS = 50;
 
     /// One report's worst delays, of the bins that the writer owns and of those that it follows.
-    public record Sample(long heardMs, long ownedMs, long followedMs, long pauseMs, Bottleneck bottleneck) {
+    public record Sample(
+            long heardMs, long ownedMs, long followedMs, long pauseMs, Bottleneck bottleneck, boolean awaitsLog) {
         public long worstMs() {
             return Math.max(ownedMs, followedMs);
         }
@@ -52,7 +53,7 @@ public final class Delays {
             followedMs = Math.max(followedMs, lane.delayMs(reached.followedMs(), nowMs));
         }
         Deque<Sample> own = samples.computeIfAbsent(report.writer(), _ -> new ArrayDeque<>());
-        own.addFirst(new Sample(nowMs, ownedMs, followedMs, report.pauseMs(), report.bottleneck()));
+        own.addFirst(new Sample(nowMs, ownedMs, followedMs, report.pauseMs(), report.bottleneck(), report.awaitsLog()));
         if (own.size() > KEPT_REPORTS) {
             own.removeLast();
         }

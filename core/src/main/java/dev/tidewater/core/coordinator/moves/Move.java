@@ -22,6 +22,7 @@ import dev.tidewater.core.plan.Step;
 import dev.tidewater.core.wire.SourceTime;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -258,7 +259,7 @@ public final class Move {
     /// @param mayEvict whether an owner that does not release is itself to blame
     /// @param budgetWait what the budget has its handoff wait for, or null
     /// @param rivals the steps under way, whose earlier times for the same bins go first
-    void advance(boolean mayEvict, @Nullable String budgetWait, List<Move> rivals) {
+    void advance(Predicate<Member> mayEvict, @Nullable String budgetWait, List<Move> rivals) {
         awaitsBudget = false;
         advancedMs = clock.nowMs();
         StepProgress progress = progress();
@@ -512,7 +513,7 @@ public final class Move {
         return named < steps.size() && steps.get(named).lane().equals(lane.id());
     }
 
-    private void await(BinSet awaited, boolean mayEvict) {
+    private void await(BinSet awaited, Predicate<Member> mayEvict) {
         BinSet unreleased = BinSet.of(awaited.stream().filter(lane.ledger()::hasCut));
         enter(
                 Phase.ASSIGNED,
@@ -520,13 +521,15 @@ public final class Move {
                         ? step.to().worker() + " to find where the output stopped"
                         : step.from().worker() + " to release the bins");
         long overdueMs = Math.min(phaseMs(), clock.wallMs() - plan.plannedMs());
-        if (!mayEvict || overdueMs <= TROUBLED_RELEASE_MS + longestRestMs) {
+        if (overdueMs <= TROUBLED_RELEASE_MS + longestRestMs) {
             return;
         }
         for (Member owner : lane.holders()) {
             LaneShare holding = owner.holding(lane.id());
             BinSet kept = holding.head().intersect(awaited).minus(holding.newest());
-            if (!kept.isEmpty() && (overdueMs > RELEASE_MS || owner.trouble(lane.id(), kept) != null)) {
+            if (!kept.isEmpty()
+                    && (overdueMs > RELEASE_MS || owner.trouble(lane.id(), kept) != null)
+                    && mayEvict.test(owner)) {
                 roster.doom(owner, "it does not release bins " + kept + " of lane " + lane.id());
             }
         }

@@ -31,6 +31,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -256,7 +257,7 @@ public final class Mover {
     }
 
     /// Advances the steps under way, and returns the lanes in which some have ended.
-    public List<Lane> advance(boolean mayEvict) {
+    public List<Lane> advance(Predicate<Member> mayEvict) {
         List<Lane> ended = new ArrayList<>();
         copying.clear();
         countUnderWay();

@@ -1,12 +1,16 @@
 package dev.tidewater.core.worker.report;
 
 import dev.tidewater.core.message.Bottleneck;
+import dev.tidewater.core.message.Effort;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.cursor.Cursor;
 import dev.tidewater.core.worker.lane.LaneWorker;
+import dev.tidewater.core.worker.output.AckBarrier;
+import dev.tidewater.core.worker.schedule.Scheduler;
+import dev.tidewater.core.worker.schedule.Share;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +22,9 @@ public final class HeadwayMeter {
     private final WriterContext context;
     /// The lanes whose own bins have been held up by Kafka or the store, and have yet to catch up.
     private final Set<LaneId> excused = new HashSet<>();
+
+    /// They stand behind all that it had sent by the last report.
+    private List<AckBarrier> sent = List.of();
 
     private long reportedNs;
     private long sleptAtNs;
@@ -74,22 +81,68 @@ public final class HeadwayMeter {
     }
 
     public WorkerMessage.Headway take(List<LaneWorker> lanes) {
-        long pauseMs = takePauseMs();
-        return new WorkerMessage.Headway(
+        long spanNs = context.clock().nowNs() - reportedNs;
+        long ranNs = context.clock().threadNs() - threadNs;
+        WorkerMessage.Headway headway = new WorkerMessage.Headway(
                 context.writer().id(),
                 lanes.stream()
                         .filter(lane -> lane.stage.kind() != Stage.Kind.BRIDGE)
                         .map(this::reached)
                         .toList(),
-                takeBottleneck(),
-                pauseMs);
+                bottleneck(spanNs),
+                pauseMs(spanNs, ranNs),
+                awaitsLog(lanes),
+                takeEffort(lanes, spanNs, ranNs));
+        reportedNs += spanNs;
+        threadNs += ranNs;
+        longestGapNs = 0;
+        diskNs = 0;
+        idleNs = 0;
+        oversleptNs = 0;
+        return headway;
+    }
+
+    private boolean awaitsLog(List<LaneWorker> lanes) {
+        boolean awaits = !sent.stream().allMatch(AckBarrier::hasPassed);
+        sent = lanes.stream().map(lane -> lane.outlet.binsBarrier()).toList();
+        return awaits;
+    }
+
+    private Effort takeEffort(List<LaneWorker> lanes, long spanNs, long ranNs) {
+        Scheduler scheduler = context.scheduler();
+        Scheduler.Use events = scheduler.takeUse(Share.EVENTS);
+        Scheduler.Use background = scheduler.takeUse(Share.LATER_STAGES, Share.TIMERS, Share.DRAFTS);
+        Scheduler.Use passing = scheduler.takeUse(Share.LOADS, Share.REPLAYS, Share.FOLLOWERS);
+        Scheduler.Use standbys = scheduler.takeUse(Share.STANDBYS);
+        long ownNs = Math.max(0, spanNs - idleNs - standbys.ns());
+        double stretch = ownNs / (double) Math.max(1, events.ns() + background.ns() + passing.ns());
+        long deniedNs = Math.max(0, spanNs - idleNs - diskNs - ranNs);
+        return new Effort(
+                spanNs / 1_000,
+                (long) (events.ns() * stretch / 1_000),
+                (long) (background.ns() * stretch / 1_000),
+                events.items() + background.items(),
+                standbys.ns() / 1_000,
+                standbys.items(),
+                deniedNs / 1_000,
+                Math.min(oversleptNs, deniedNs) / 1_000,
+                diskNs / 1_000,
+                lanes.stream()
+                        .filter(lane -> lane.stage.kind() == Stage.Kind.SOURCE)
+                        .flatMap(lane -> own(lane).stream())
+                        .mapToLong(Cursor::behindMs)
+                        .reduce(0, Math::max));
+    }
+
+    private static List<Cursor> own(LaneWorker lane) {
+        return lane.cursors.all().stream()
+                .filter(cursor -> !cursor.sending().isEmpty() && !cursor.isReplaying() && !cursor.isStuck())
+                .toList();
     }
 
     private WorkerMessage.Reached reached(LaneWorker lane) {
         List<Cursor> cursors = lane.cursors.all();
-        List<Cursor> own = cursors.stream()
-                .filter(cursor -> !cursor.sending().isEmpty() && !cursor.isReplaying() && !cursor.isStuck())
-                .toList();
+        List<Cursor> own = own(lane);
         if (lane.outlet.isLogCongested()
                 || lane.outlet.isFull()
                 || own.stream().anyMatch(cursor -> cursor.problem() != null)) {
@@ -114,25 +167,15 @@ public final class HeadwayMeter {
     }
 
     /// A long duty cycle is a pause only as far as the thread did not use the processor in that time.
-    private long takePauseMs() {
-        long awakeNs = context.clock().nowNs() - reportedNs - diskNs - idleNs - oversleptNs;
-        long ranNs = context.clock().threadNs() - threadNs;
-        long pauseNs = Math.min(longestGapNs, oversleptNs + Math.max(0, awakeNs - ranNs));
-        threadNs += ranNs;
-        longestGapNs = 0;
-        return pauseNs / 1_000_000;
+    private long pauseMs(long spanNs, long ranNs) {
+        long awakeNs = spanNs - diskNs - idleNs - oversleptNs;
+        return Math.min(longestGapNs, oversleptNs + Math.max(0, awakeNs - ranNs)) / 1_000_000;
     }
 
     /// A thread that hardly sleeps, or is not woken in time, lacks the processor.
-    private Bottleneck takeBottleneck() {
-        long nowNs = context.clock().nowNs();
-        long fifthNs = (nowNs - reportedNs) / 5;
+    private Bottleneck bottleneck(long spanNs) {
+        long fifthNs = spanNs / 5;
         Bottleneck awaited = diskNs > idleNs ? Bottleneck.DISK : Bottleneck.NETWORK;
-        Bottleneck found = oversleptNs > fifthNs || diskNs + idleNs < fifthNs ? Bottleneck.PROCESSOR : awaited;
-        reportedNs = nowNs;
-        diskNs = 0;
-        idleNs = 0;
-        oversleptNs = 0;
-        return found;
+        return oversleptNs > fifthNs || diskNs + idleNs < fifthNs ? Bottleneck.PROCESSOR : awaited;
     }
 }

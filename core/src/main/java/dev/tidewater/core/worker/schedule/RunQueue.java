@@ -9,6 +9,10 @@ final class RunQueue {
     final Share share;
     /// What the share lacks of its least part of the thread. It is negative after a call that took longer.
     long owedNs;
+    /// What the share has used since [Scheduler#takeUse].
+    long usedNs;
+
+    long usedItems;
 
     /// Null for one that has run out of work.
     private final List<Scheduler.@Nullable Task> tasks = new ArrayList<>();

@@ -36,6 +36,9 @@ public final class Scheduler {
         boolean run(int items);
     }
 
+    /// The time of the turns in which a share got anywhere, and their items.
+    public record Use(long ns, long items) {}
+
     /// What the input is like for which the thread sends output.
     public enum Mode {
         /// Somebody may be waiting for an event's output. It passes through several cycles, so the other shares get
@@ -73,6 +76,8 @@ public final class Scheduler {
 
     private boolean hasCoreToSpare;
     private boolean holdsStandbysBack;
+    /// Whether the last cycle served only the standbys, so that all of its time is theirs.
+    private boolean wasForStandbys;
 
     /// @param logStalledMs see [dev.tidewater.core.log.Log#stalledMs]
     public Scheduler(Clock clock, LongSupplier logStalledMs, int fullTurnItems, int backlogTurnItems) {
@@ -100,6 +105,7 @@ public final class Scheduler {
 
     public void beginCycle(Mode next, long nowNs) {
         spareNs = Math.min(spareNs + (long) ((nowNs - cycleStartNs) * BUSIEST), LONGEST_NS / PARTS);
+        queueOf(Share.STANDBYS).usedNs += wasForStandbys ? nowNs - cycleStartNs : 0;
         cycleStartNs = nowNs;
         mode = next;
         clear();
@@ -136,7 +142,7 @@ public final class Scheduler {
         for (int i = 0; queues[i].share != Share.STANDBYS; i++) {
             RunQueue queue = queues[i];
             if (queue.size() > 0 && (i >= from || queue.share == Share.LOADS)) {
-                worked |= (mode == Mode.FRESH && queue.share != Share.EVENTS) ? runSlice(queue) : runEach(queue);
+                worked |= serve(queue, mode == Mode.FRESH && queue.share != Share.EVENTS, true);
                 if (i >= from && !hasTime()) {
                     firstShare = i + 1;
                     from = queues.length;
@@ -159,6 +165,29 @@ public final class Scheduler {
     /// Whether more job code may be called in this cycle.
     public boolean hasTime() {
         return !isResting && (rounds == 0 || clock.nowNs() - firstRoundNs < LONGEST_NS);
+    }
+
+    private boolean serve(RunQueue queue, boolean isSliced, boolean isTimed) {
+        long startNs = clock.nowNs();
+        long itemsBefore = quantum.spentItems;
+        boolean worked = isSliced ? runSlice(queue) : runEach(queue);
+        queue.usedNs += worked && isTimed ? clock.nowNs() - startNs : 0;
+        queue.usedItems += quantum.spentItems - itemsBefore;
+        return worked;
+    }
+
+    /// What some shares have used together since the last call for them.
+    public Use takeUse(Share... shares) {
+        long ns = 0;
+        long items = 0;
+        for (Share share : shares) {
+            RunQueue queue = queueOf(share);
+            ns += queue.usedNs;
+            items += queue.usedItems;
+            queue.usedNs = 0;
+            queue.usedItems = 0;
+        }
+        return new Use(ns, items);
     }
 
     private boolean runEach(RunQueue queue) {
@@ -220,7 +249,8 @@ public final class Scheduler {
         holdsStandbysBack = standbys.size() > 0 && spareNs < 0 && !hasCoreToSpare;
         slicedNs = hasWorked || holdsStandbysBack ? LONGEST_NS : 0;
         quantum.isLoad = false;
-        boolean worked = standbys.size() > 0 && hasTime() && runSlice(standbys);
+        boolean worked = standbys.size() > 0 && hasTime() && serve(standbys, true, hasWorked);
+        wasForStandbys = worked && !hasWorked;
         quantum.isLoad = true;
         return worked;
     }

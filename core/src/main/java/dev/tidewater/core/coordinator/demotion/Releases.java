@@ -1,0 +1,99 @@
+package dev.tidewater.core.coordinator.demotion;
+
+import dev.tidewater.core.coordinator.lanes.Lane;
+import dev.tidewater.core.coordinator.load.Delays;
+import dev.tidewater.core.coordinator.membership.LaneShare;
+import dev.tidewater.core.coordinator.membership.Member;
+import dev.tidewater.core.coordinator.membership.Roster;
+import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.LaneId;
+import java.util.List;
+import java.util.function.Function;
+
+/// Decides whether to wait for a living owner to release its bins, or to evict it. See `journal/controller.md`.
+public final class Releases {
+    /// A takeover is taken to need at least one part in so many of the silence that gets a writer evicted.
+    private static final int TAKEOVER_PARTS = 3;
+    /// A release needs so many trips through the log, and a thread that is stopped again and again misses each answer.
+    private static final int TRIPS = 3;
+    /// Bins without a warm successor have to be loaded and replayed, which takes about so many times longer.
+    private static final int COLD_TAKEOVERS = 10;
+    /// Every writer sends to the exchanges' brokers. If one in so many waits, those are to blame.
+    private static final int WAITING_PARTS = 4;
+
+    /// A writer with little output has none to wait for in some reports.
+    private static final int WAITING_REPORTS = 3;
+
+    private final Roster roster;
+    private final Delays delays;
+    private final TakeoverTimer takeovers;
+
+    public Releases(Roster roster, Delays delays, Function<LaneId, Lane> lanes, long silenceMs, Clock clock) {
+        this.roster = roster;
+        this.delays = delays;
+        this.takeovers = new TakeoverTimer(silenceMs / TAKEOVER_PARTS, lanes, clock);
+    }
+
+    public void onEviction(Member member) {
+        takeovers.onEviction(member);
+    }
+
+    /// Evicts the slow owners whose bins a takeover would serve sooner.
+    ///
+    /// @param isLogHealthy as the leader's own log shows
+    public void sweep(boolean isLogHealthy) {
+        takeovers.sweep();
+        if (!isLogHealthy || roster.demoted().isEmpty() || roster.isStarved()) {
+            return;
+        }
+        for (Member owner : roster.responsive()) {
+            if (roster.isDemoted(owner) && owesRelease(owner)) {
+                long waitMs = expectedWaitMs(owner);
+                long takeoverMs = takeovers.expectedMs() * (owner.count(LaneShare::newest) > 0 ? COLD_TAKEOVERS : 1);
+                if (waitMs > takeoverMs && !awaitsSharedBrokers(owner)) {
+                    roster.doom(
+                            owner,
+                            "it is slow, and would need %d ms to release its bins, where a takeover needs %d"
+                                    .formatted(waitMs, takeoverMs));
+                }
+            }
+        }
+    }
+
+    private static boolean owesRelease(Member owner) {
+        return owner.holdings().values().stream()
+                .anyMatch(share -> !share.newest().containsAll(share.head()));
+    }
+
+    /// It has to come to the handoff's record first.
+    private long expectedWaitMs(Member owner) {
+        return delays.last(owner, 1).stream()
+                .mapToLong(report -> report.ownedMs() + TRIPS * report.pauseMs())
+                .sum();
+    }
+
+    /// Whether its output waits for brokers for which others wait too. A takeover's fence would wait for those as well.
+    public boolean awaitsSharedBrokers(Member owner) {
+        if (!awaitsLog(owner)) {
+            return false;
+        }
+        List<Member> others = roster.responsive().stream()
+                .filter(other -> !other.worker().equals(owner.worker())
+                        && !roster.isDemoted(other)
+                        && other.count(LaneShare::head) > 0)
+                .toList();
+        List<Member> waiting = others.stream().filter(this::awaitsLog).toList();
+        return (!waiting.isEmpty() && WAITING_PARTS * waiting.size() >= others.size())
+                || waiting.stream().anyMatch(other -> sendsBeside(owner, other));
+    }
+
+    private static boolean sendsBeside(Member owner, Member other) {
+        return owner.holdings().entrySet().stream()
+                .anyMatch(held -> !held.getValue().head().isEmpty()
+                        && !other.holding(held.getKey()).head().isEmpty());
+    }
+
+    private boolean awaitsLog(Member member) {
+        return delays.last(member, WAITING_REPORTS).stream().anyMatch(Delays.Sample::awaitsLog);
+    }
+}
