@@ -1,11 +1,6 @@
 package dev.tidewater.tools;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-
 import dev.tidewater.node.local.LocalCluster;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.lang.invoke.MethodHandle;
 import java.util.concurrent.locks.LockSupport;
 
 /// Slows a process down by letting it run for only a share of every 50 ms, so it still sends its heartbeats. The
@@ -13,20 +8,14 @@ import java.util.concurrent.locks.LockSupport;
 public final class Throttle implements AutoCloseable {
     private static final long PERIOD_NS = 50_000_000;
     private static final long LEAST_RUN_NS = 5_000_000;
-    private static final int SIGCONT = 18;
-    private static final int SIGSTOP = 19;
-    private static final MethodHandle KILL = Linker.nativeLinker()
-            .downcallHandle(
-                    Linker.nativeLinker().defaultLookup().findOrThrow("kill"),
-                    FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
 
-    private final ProcessHandle process;
+    private final SignalledProcess target;
     private final long periodNs;
     private volatile double share;
     private volatile boolean closed;
 
     public Throttle(long pid, double share) {
-        process = ProcessHandle.of(pid).orElseThrow();
+        target = SignalledProcess.of(pid);
         this.share = share;
         periodNs = Math.max(PERIOD_NS, (long) (LEAST_RUN_NS / share));
         Thread.ofPlatform().name("throttle").daemon().start(this::run);
@@ -51,20 +40,12 @@ public final class Throttle implements AutoCloseable {
     }
 
     private void run() {
-        while (!closed && process.isAlive()) {
+        while (!closed && target.process().isAlive()) {
             long runNs = (long) (periodNs * share);
-            signal(SIGSTOP);
+            target.stop();
             LockSupport.parkNanos(periodNs - runNs);
-            signal(SIGCONT);
+            target.resume();
             LockSupport.parkNanos(runNs);
-        }
-    }
-
-    private void signal(int number) {
-        try {
-            var _ = (int) KILL.invokeExact((int) process.pid(), number);
-        } catch (Throwable e) {
-            throw new IllegalStateException(e);
         }
     }
 

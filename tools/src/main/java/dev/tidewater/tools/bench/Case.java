@@ -32,6 +32,10 @@ final class Case {
     /// How many racks the workers say that they are in, or 0 if they name none.
     int racks;
 
+    int brokers = 3;
+    /// Whether some of the workers and brokers stutter, from the steady phase on. See [Weather].
+    boolean roughWeather;
+
     int lanes = 4;
     /// Of each later stage, or 0 for the default.
     int exchangeLanes;
@@ -97,7 +101,7 @@ final class Case {
     }
 
     String setUp() {
-        return "%d workers of %d threads and %s, %d lanes, %d bins%s, %s, %d vehicles, %s of state, %s"
+        return "%d workers of %d threads and %s, %d lanes, %d bins%s, %s, %d vehicles, %s of state, %s%s%s"
                 .formatted(
                         workers,
                         threads,
@@ -108,6 +112,8 @@ final class Case {
                         Values.word(durability),
                         vehicles,
                         Values.sizeText(stateBytes),
-                        backlog > 0 ? "a backlog of " + backlog + " on " + cores + " cores" : rate + " events/s");
+                        backlog > 0 ? "a backlog of " + backlog + " on " + cores + " cores" : rate + " events/s",
+                        brokers == 3 ? "" : ", " + brokers + " brokers",
+                        roughWeather ? ", in rough weather" : "");
     }
 }

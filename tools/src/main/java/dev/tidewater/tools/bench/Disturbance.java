@@ -20,9 +20,11 @@ enum Disturbance {
     SLOW_WORKER_DISK(true),
     KILL_RACK(true),
     KILL_WORKER_AND_STANDBY(true),
+    DRAIN_AND_KILL(true),
     KILL_LEADER(false),
     KILL_BROKER(false),
     SLOW_BROKER(false),
+    SLOW_FOLLOWER(false),
     SLOW_BROKER_DISK(false);
 
     /// Whether the victim's keys are expected to suffer, and so are timed apart from the others.

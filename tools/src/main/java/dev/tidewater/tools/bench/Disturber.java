@@ -15,8 +15,10 @@ import dev.tidewater.tools.verify.Ledgers;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.Predicate;
@@ -46,6 +48,7 @@ final class Disturber {
     private final Brokers brokers;
     private final List<Runnable> cures = new ArrayList<>();
     private final FrailWorker frail;
+    private final Set<Long> killedWriters = new HashSet<>();
     private String victim = "";
     private List<String> victims = List.of();
 
@@ -106,9 +109,9 @@ final class Disturber {
                 Waits.sleep(RUSH_HOURS);
                 return new PlanLog(operator.moves()).figures();
             }
-            case KILL_WORKER, KILL_RACK, KILL_WORKER_AND_STANDBY -> {
-                victims.parallelStream().forEach(nodes::kill);
-                awaitTakeover();
+            case KILL_WORKER, KILL_RACK, KILL_WORKER_AND_STANDBY -> kill();
+            case DRAIN_AND_KILL -> {
+                return DrainAndKill.run(operator, this::holds, victim, this::kill);
             }
             case PAUSE_WORKER -> {
                 pause();
@@ -134,12 +137,17 @@ final class Disturber {
             case KILL_BROKER -> brokers.killOne();
             case SLOW_BROKER -> {
                 cures.add(new Throttle(brokers.pids().getFirst(), SLOW_SHARE)::close);
-                awaitBrokersDemotion();
+                awaitBrokersDemotion(0);
+            }
+            case SLOW_FOLLOWER -> {
+                int follower = Victims.mereFollower(brokers);
+                cures.add(new Throttle(brokers.pids().get(follower), SLOW_SHARE)::close);
+                awaitBrokersDemotion(follower);
             }
             case SLOW_BROKER_DISK -> {
                 brokers.slowOneDisk(BROKER_DISK_DELAY);
                 cures.add(() -> brokers.slowOneDisk(Duration.ZERO));
-                awaitBrokersDemotion();
+                awaitBrokersDemotion(0);
             }
         }
         return Map.of();
@@ -158,6 +166,19 @@ final class Disturber {
         }
         operator.drain(victim);
         await("the drain", status -> status.running() && victim(status).bins() == 0);
+    }
+
+    /// The writers that owned bins when their workers were killed.
+    Set<Long> killedWriters() {
+        return killedWriters;
+    }
+
+    private void kill() {
+        operator.owners(false).stream()
+                .filter(span -> victims.contains(span.worker()))
+                .forEach(span -> killedWriters.add(span.writer()));
+        victims.parallelStream().forEach(nodes::kill);
+        awaitTakeover();
     }
 
     private void pause() {
@@ -266,11 +287,12 @@ final class Disturber {
                                 .noneMatch(worker -> victims.contains(worker.name()) && worker.bins() > 0));
     }
 
-    private void awaitBrokersDemotion() {
+    private void awaitBrokersDemotion(int broker) {
         await(
                 "the slow broker's demotion",
                 status -> status.problems().stream()
-                        .anyMatch(problem -> problem.startsWith("broker 0 ") && problem.contains("leads none")));
+                        .anyMatch(problem ->
+                                problem.startsWith("broker " + broker + " ") && problem.contains("leads none")));
     }
 
     private WorkerView victim(StatusView status) {
@@ -280,15 +302,16 @@ final class Disturber {
                 .orElseThrow(() -> new IllegalStateException(victim + " has left the cluster"));
     }
 
+    private boolean holds(Predicate<StatusView> condition) {
+        try {
+            return condition.test(operator.status());
+        } catch (Unavailable noLeader) {
+            return false;
+        }
+    }
+
     private void await(String what, Predicate<StatusView> isDone) {
-        boolean done = Waits.until(LIMIT, POLL, () -> {
-            try {
-                return isDone.test(operator.status());
-            } catch (Unavailable noLeader) {
-                return false;
-            }
-        });
-        if (!done) {
+        if (!Waits.until(LIMIT, POLL, () -> holds(isDone))) {
             throw new IllegalStateException(
                     "Gave up waiting for " + what + ": " + operator.status().problems());
         }

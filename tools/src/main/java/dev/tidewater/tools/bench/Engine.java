@@ -1,5 +1,6 @@
 package dev.tidewater.tools.bench;
 
+import dev.tidewater.tools.Machine;
 import dev.tidewater.tools.load.Cohorts;
 import dev.tidewater.tools.load.Latencies;
 import dev.tidewater.tools.verify.Verdict;
@@ -21,6 +22,11 @@ interface Engine extends AutoCloseable {
 
     /// Called once the state is built, and before the load starts.
     Cohorts prepare();
+
+    /// The workers that may stutter in rough weather, once [#prepare] has been called.
+    default List<Machine> exposedWorkers() {
+        return List.of();
+    }
 
     /// Does what the case calls for, and returns when that is done, with any figures of its own.
     Map<String, Double> disturb(Disturbance disturbance) throws InterruptedException;

@@ -21,7 +21,6 @@ import java.util.TreeMap;
 /// Runs a case under an open-loop load: prefill, warm-up, a steady phase, and then any disturbance with its aftermath.
 final class LatencyTrial {
     private static final String SCORES = Output.SCORES.name();
-    private static final double RECOVERED_MS = 50;
     /// Long enough for the prefill's windows to close.
     private static final int WARM_UP_SECONDS = Case.WINDOW_SECONDS + 2;
 
@@ -74,6 +73,9 @@ final class LatencyTrial {
         } else {
             compare(latencies, phases.get(0), phases.get(1), phases.get(2));
         }
+        if (spec.roughWeather) {
+            describeWeather(latencies);
+        }
         figures.putAll(engine.incidents());
         Map<String, List<Latencies.Point>> series = new TreeMap<>();
         latencies.names().forEach(name -> series.put(name, latencies.points(name)));
@@ -86,14 +88,20 @@ final class LatencyTrial {
                 Instant.now().getEpochSecond() + 1 + Math.min(WARM_UP_SECONDS, rig.seconds()) + spec.extraWarmUpSeconds;
         Rig.progress("sending " + spec.rate + " events/s");
         Phase steady = new Phase("steady", start, start + rig.seconds());
-        try (UsageMeter usage = new UsageMeter(engine, rig.brokers().pids())) {
-            continueUntil(run, start);
-            usage.start();
-            continueUntil(run, steady.to());
-            figures.putAll(usage.figures());
+        try (var _ = rig.weather(spec, start, 1, spec.roughWeather ? engine.exposedWorkers() : List.of())) {
+            try (UsageMeter usage = new UsageMeter(engine, rig.brokers().pids())) {
+                continueUntil(run, start);
+                usage.start();
+                continueUntil(run, steady.to());
+                figures.putAll(usage.figures());
+            }
+            figures.put("events_per_cpu_s", spec.rate / requireNonNull(figures.get(UsageMeter.ENGINE_CORES)));
+            phases.add(steady);
+            disturb(run, steady);
         }
-        figures.put("events_per_cpu_s", spec.rate / requireNonNull(figures.get(UsageMeter.ENGINE_CORES)));
-        phases.add(steady);
+    }
+
+    private void disturb(Load.Run run, Phase steady) throws InterruptedException {
         if (spec.disturbance != null) {
             Rig.progress(spec.meaning);
             if (spec.disturbance.hasRushHours()) {
@@ -155,14 +163,15 @@ final class LatencyTrial {
                     latencies
                             .summary(Cohorts.WATCHED, new Phase("", whole.from(), Long.MAX_VALUE))
                             .maxMs());
-            put("victim_recovered_s", victim, (double) latencies.points(Cohorts.WATCHED).stream()
-                    .filter(point -> point.second() >= whole.from() && point.p99Ms() > RECOVERED_MS)
-                    .mapToLong(point -> point.second() + 1 - whole.from())
-                    .max()
-                    .orElse(0));
+            put("victim_recovered_s", victim, (double) Promptness.secondsUntilWithin(
+                    Promptness.PROMPT_MS, latencies, Cohorts.WATCHED, new Phase("", whole.from(), Long.MAX_VALUE)));
         }
+        put("prompt_s", scores, (double) Promptness.secondsUntilPrompt(latencies, SCORES, steady, whole));
         for (Output output : Output.Route.FLEET.others()) {
             Summary other = latencies.summary(output.name(), whole);
+            double promptSeconds = (double) Promptness.secondsUntilPrompt(latencies, output.name(), steady, whole);
+            figures.computeIfPresent("prompt_s", (_, seconds) -> Math.max(seconds, promptSeconds));
+            put(output.name() + "_max_ms", other, other.maxMs());
             put(output.name() + "_p99_ms", other, other.p99Ms());
             ratio(output.name() + "_p99_ratio", other, latencies.summary(output.name(), steady));
             ratio(
@@ -170,6 +179,25 @@ final class LatencyTrial {
                     latencies.summary(output.name(), during),
                     latencies.summary(output.name(), steady));
         }
+    }
+
+    private void describeWeather(Latencies latencies) {
+        Phase steady = phases.getFirst();
+        figures.put(
+                "windows_per_closing",
+                (double) latencies
+                                .summary(Output.VEHICLE_WINDOWS.name(), steady)
+                                .count()
+                        * Case.WINDOW_SECONDS
+                        / rig.seconds());
+        Double killedAt = figures.get(DrainAndKill.KILLED_AT);
+        if (killedAt != null) {
+            Phase before = new Phase(WeatherFigures.BEFORE_KILL, steady.from(), steady.to() + killedAt.longValue());
+            figures.putAll(WeatherFigures.of(latencies, before));
+        }
+        figures.putAll(WeatherFigures.of(
+                latencies,
+                new Phase(WeatherFigures.RUN, steady.from(), phases.getLast().to())));
     }
 
     /// A figure of no records is left out, and so misses its target.

@@ -1,10 +1,13 @@
 package dev.tidewater.tools.bench;
 
+import dev.tidewater.tools.Machine;
 import dev.tidewater.tools.Shard;
 import dev.tidewater.tools.load.Load;
 import dev.tidewater.tools.load.Output;
 import dev.tidewater.tools.load.TrafficOptions;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 
 /// What one run of a case has to work with.
@@ -34,6 +37,16 @@ record Rig(
                         Shard.ALL,
                         spec.backlog > 0 ? FLOOD_RATE : spec.rate,
                         spec.stockProducer));
+    }
+
+    /// The case's weather, which the traffic's seed fixes, from a second of the wall clock until it is closed.
+    Weather weather(Case spec, long fromSecond, double speed, List<Machine> workers) {
+        long seed = traffic.traffic(spec.vehicles, spec.stateBytes).seed();
+        return new Weather(
+                seed,
+                Instant.ofEpochSecond(fromSecond),
+                speed,
+                spec.roughWeather ? List.of(workers, brokers.machines()) : List.of());
     }
 
     String setUp(Case spec) {

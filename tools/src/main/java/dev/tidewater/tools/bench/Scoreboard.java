@@ -14,7 +14,7 @@ import java.util.Optional;
 /// The results as text: a table with every run's figure beside its target, and then a line `CASE figure=median` for
 /// each, which scripts read.
 final class Scoreboard {
-    private static final String ROW = "%-16s %-30s %10s  %-11s %-7s %s";
+    private static final String ROW = "%-16s %-38s %10s  %-11s %-7s %s";
 
     private final List<String> table =
             new ArrayList<>(List.of(ROW.formatted("case", "figure", "median", "target", "", "runs")));

@@ -16,7 +16,9 @@ import dev.tidewater.node.job.JobCreation;
 import dev.tidewater.node.local.Blueprint;
 import dev.tidewater.node.local.Directory;
 import dev.tidewater.node.local.LocalCluster;
+import dev.tidewater.tools.Machine;
 import dev.tidewater.tools.Shard;
+import dev.tidewater.tools.SignalledProcess;
 import dev.tidewater.tools.Unchecked;
 import dev.tidewater.tools.load.Cohorts;
 import dev.tidewater.tools.load.Latencies;
@@ -29,10 +31,13 @@ import dev.tidewater.tools.verify.Spool;
 import dev.tidewater.tools.verify.Verdict;
 import dev.tidewater.tools.verify.Verifier;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +60,7 @@ final class Tidewater implements Engine {
     private final Spool spool;
     private final Verifier verifier;
     private final Operator operator;
+    private List<String> watched = List.of();
     private @Nullable AccountLog accounts;
     private @Nullable Trimmer trimmer;
 
@@ -173,9 +179,19 @@ final class Tidewater implements Engine {
                     Duration.ofMillis(200),
                     () -> operator.status().binsWithoutStandby() == 0);
         }
-        List<String> watched = disturber.chooseVictims(spec, ledgers);
+        watched = disturber.chooseVictims(spec, ledgers);
         accounts = new AccountLog(operator);
         return Cohorts.read(ledgers, Shard.ALL, watched);
+    }
+
+    /// A victim that had lost its bins to the weather would make its own loss look cheap.
+    @Override
+    public List<Machine> exposedWorkers() {
+        return nodes.nodes().stream()
+                .filter(node -> node.name().startsWith("worker-") && !watched.contains(node.name()))
+                .sorted(Comparator.comparing(Directory.Node::name))
+                .<Machine>map(node -> SignalledProcess.of(node.pid()))
+                .toList();
     }
 
     @Override
@@ -203,10 +219,13 @@ final class Tidewater implements Engine {
 
     @Override
     public Map<String, Double> incidents() {
-        return Map.of("evictions", (double) ledgers.layout().lanes().stream()
+        Set<Long> evicted = ledgers.layout().lanes().stream()
                 .flatMap(lane -> ledgers.history(lane).ledger().evicted().stream())
-                .distinct()
-                .count());
+                .collect(Collectors.toCollection(HashSet::new));
+        Map<String, Double> figures = new LinkedHashMap<>(Map.of("evictions", (double) evicted.size()));
+        evicted.removeAll(disturber.killedWriters());
+        figures.put("living_evictions", (double) evicted.size());
+        return figures;
     }
 
     private String lastEvictions(Latencies.Phase phase) {

@@ -2,6 +2,7 @@ package dev.tidewater.tools.bench;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tidewater.kafka.replicas.Placement;
 import dev.tidewater.tools.Converters;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -45,6 +46,9 @@ final class Variation {
             description = "Holds each worker to its memory, page cache included. Default: in T2 and the 10g cases.")
     private @Nullable Boolean limited;
 
+    @Option(names = "--brokers", paramLabel = "N", converter = Converters.ToCount.class, description = "From 3 to 24.")
+    private @Nullable Integer brokers;
+
     @Option(names = "--lanes", paramLabel = "N", converter = Converters.ToCount.class)
     private @Nullable Integer lanes;
 
@@ -77,6 +81,14 @@ final class Variation {
         spec.limited = requireNonNullElse(limited, spec.limited);
         spec.lanes = requireNonNullElse(lanes, spec.lanes);
         spec.bins = requireNonNullElse(bins, spec.bins);
+        spec.brokers = requireNonNullElse(brokers, spec.brokers);
+        if (spec.brokers < Placement.REPLICAS || spec.brokers > Brokers.MOST) {
+            throw new IllegalArgumentException("--brokers must be from 3 to " + Brokers.MOST + ".");
+        }
+        if (spec.trimmed && spec.brokers > Placement.REPLICAS) {
+            throw new IllegalArgumentException(
+                    spec.name + " is checked from one broker's files, so it needs exactly three.");
+        }
         spec.extraWarmUpSeconds = extraWarmUpSeconds;
         spec.seeded |= seeded;
         if (spec.seeded && spec.backlog > 0) {

@@ -3,6 +3,8 @@ package dev.tidewater.tools.bench;
 import dev.tidewater.core.coordinator.view.StatusView.WorkerView;
 import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.kafka.replicas.ReplicaMap;
+import dev.tidewater.tools.load.Output;
 import dev.tidewater.tools.verify.Ledgers;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,7 +14,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/// Chooses the workers that a [Disturbance] strikes.
+/// Chooses the workers and brokers that a [Disturbance] strikes.
 final class Victims {
     private Victims() {}
 
@@ -21,6 +23,16 @@ final class Victims {
                 .max(Comparator.comparingLong(WorkerView::stateBytes))
                 .orElseThrow()
                 .name();
+    }
+
+    /// A broker that holds the job's input, and leads none of it.
+    static int mereFollower(Brokers brokers) {
+        ReplicaMap input = brokers.replicas(List.of(Output.Route.FLEET.input()));
+        return input.holders().stream()
+                .filter(broker -> input.ledBy(broker).isEmpty())
+                .findFirst()
+                .orElseThrow(() ->
+                        new IllegalArgumentException("This case needs fewer lanes than it has brokers for them."));
     }
 
     /// Workers are dealt to racks in turn.

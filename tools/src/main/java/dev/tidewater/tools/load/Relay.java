@@ -11,6 +11,7 @@ import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.KafkaLog;
 import dev.tidewater.kafka.TopicSetup;
 import dev.tidewater.kafka.Topics;
+import dev.tidewater.tools.Shard;
 import dev.tidewater.tools.StockKafka;
 import dev.tidewater.tools.Tasks;
 import java.util.List;
@@ -24,15 +25,31 @@ public final class Relay implements AutoCloseable {
 
     private final Output.Route route;
     private final RelayShare share;
+    private final Runnable onWake;
     private final Tasks<Boolean> threads;
     private volatile boolean stopped;
 
     /// Copies all of these lanes' records.
     public Relay(KafkaConfig config, Output.Route route, List<Integer> lanes, int threadCount) {
-        this(config, route, lanes, threadCount, RelayShare.ALL);
+        this(config, route, lanes, threadCount, RelayShare.ALL, () -> {});
     }
 
-    Relay(KafkaConfig config, Output.Route route, List<Integer> lanes, int threadCount, RelayShare share) {
+    /// Copies, on one thread, as much of the same lanes as one writer of so many owns at first.
+    ///
+    /// @param onWake is called whenever that thread has heard from Kafka, and may hold it up
+    public static Relay ofWriter(KafkaConfig config, Output.Route route, Shard writer, int lanes, Runnable onWake) {
+        RelayShare share = new RelayShare(writer, lanes);
+        return new Relay(config, route, share.lanes(), 1, share, onWake);
+    }
+
+    private Relay(
+            KafkaConfig config,
+            Output.Route route,
+            List<Integer> lanes,
+            int threadCount,
+            RelayShare share,
+            Runnable onWake) {
+        this.onWake = onWake;
         this.route = route;
         this.share = share;
         threads = new Tasks<>("relay", threadCount);
@@ -76,6 +93,7 @@ public final class Relay implements AutoCloseable {
                     .toList();
             while (!stopped) {
                 log.poll(POLL_NS);
+                onWake.run();
                 for (Pipe pipe : pipes) {
                     for (LogRecord record = pipe.from.peek(); record != null; record = pipe.from.peek()) {
                         if (share.has(pipe.lane, record.key())) {

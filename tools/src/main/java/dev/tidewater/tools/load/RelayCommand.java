@@ -37,8 +37,8 @@ public final class RelayCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         Cluster cluster = where.open();
-        RelayShare share = new RelayShare(shard, cluster.layout().stage(0).lanes());
-        try (Relay relay = new Relay(cluster.kafka(), Relay.route(floorName(cluster)), share.lanes(), 1, share)) {
+        int lanes = cluster.layout().stage(0).lanes();
+        try (Relay relay = Relay.ofWriter(cluster.kafka(), Relay.route(floorName(cluster)), shard, lanes, () -> {})) {
             Thread.sleep(duration);
             relay.finish();
         }
