@@ -2,6 +2,7 @@ package dev.tidewater.tools;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import dev.tidewater.node.local.LocalCluster;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
@@ -18,6 +19,14 @@ public record SignalledProcess(ProcessHandle process) implements Machine {
 
     public static SignalledProcess of(long pid) {
         return new SignalledProcess(ProcessHandle.of(pid).orElseThrow());
+    }
+
+    public static SignalledProcess of(LocalCluster nodes, String name) {
+        return of(nodes.nodes().stream()
+                .filter(node -> node.name().equals(name))
+                .findAny()
+                .orElseThrow()
+                .pid());
     }
 
     @Override

@@ -22,13 +22,7 @@ public final class Throttle implements AutoCloseable {
     }
 
     public static Throttle of(LocalCluster nodes, String name, double share) {
-        return new Throttle(
-                nodes.nodes().stream()
-                        .filter(node -> node.name().equals(name))
-                        .findAny()
-                        .orElseThrow()
-                        .pid(),
-                share);
+        return new Throttle(SignalledProcess.of(nodes, name).process().pid(), share);
     }
 
     public double share() {

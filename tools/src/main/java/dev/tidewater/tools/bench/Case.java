@@ -2,6 +2,7 @@ package dev.tidewater.tools.bench;
 
 import dev.tidewater.kafka.Durability;
 import dev.tidewater.node.config.Values;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -74,6 +75,8 @@ final class Case {
 
     @Nullable
     Disturbance disturbance;
+    /// How long [Disturbance#PAUSE_SENDER] lasts.
+    Duration pause = Duration.ZERO;
     /// Whether the floor is measured too.
     boolean floor;
     /// Whether the logs are trimmed during the run, with one copy kept for the check, as three would not fit.

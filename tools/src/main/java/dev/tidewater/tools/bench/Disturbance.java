@@ -14,6 +14,7 @@ enum Disturbance {
     RUSH_HOURS_WITH_AUTOPILOT(false),
     KILL_WORKER(true),
     PAUSE_WORKER(true),
+    PAUSE_SENDER(true),
     SLOW_WORKER(true),
     STARVE_WORKER(true),
     LOSE_PACKETS(true),
@@ -25,6 +26,7 @@ enum Disturbance {
     KILL_BROKER(false),
     SLOW_BROKER(false),
     SLOW_FOLLOWER(false),
+    SLOW_BROKERS_IN_TURN(false),
     SLOW_BROKER_DISK(false);
 
     /// Whether the victim's keys are expected to suffer, and so are timed apart from the others.

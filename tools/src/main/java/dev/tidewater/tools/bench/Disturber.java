@@ -10,6 +10,7 @@ import dev.tidewater.node.Operator;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.http.Unavailable;
 import dev.tidewater.node.local.LocalCluster;
+import dev.tidewater.tools.SignalledProcess;
 import dev.tidewater.tools.Throttle;
 import dev.tidewater.tools.verify.Ledgers;
 import java.time.Duration;
@@ -35,6 +36,10 @@ final class Disturber {
     private static final double SLOW_SHARE = 0.1;
     private static final double STARVED_SHARE = 0.025;
     private static final Duration BROKER_DISK_DELAY = Duration.ofMillis(20);
+    /// Long enough for the broker of the turn before to count as well again.
+    private static final Duration BROKERS_TURN = Duration.ofSeconds(12);
+
+    private static final int BROKERS_TURNS = 4;
     private static final double OVERLOAD = 1.5;
     private static final double OVERLOAD_OF_ALL = 2;
     private static final int ADDED_WORKERS = 2;
@@ -49,6 +54,7 @@ final class Disturber {
     private final List<Runnable> cures = new ArrayList<>();
     private final FrailWorker frail;
     private final Set<Long> killedWriters = new HashSet<>();
+    private Duration pause = Duration.ZERO;
     private String victim = "";
     private List<String> victims = List.of();
 
@@ -71,6 +77,10 @@ final class Disturber {
             case KILL_WORKER_AND_STANDBY -> List.of(victim, Victims.chiefStandby(ledgers, victim));
             case Disturbance other -> other.hurtsVictim ? List.of(victim) : List.of();
         };
+        if (spec.disturbance == Disturbance.PAUSE_SENDER) {
+            pause = spec.pause;
+            new PausedSender(operator, victim, others(2)).prepare();
+        }
         return victims;
     }
 
@@ -117,6 +127,9 @@ final class Disturber {
                 pause();
                 awaitTakeover();
             }
+            case PAUSE_SENDER -> {
+                return new PausedSender(operator, victim, others(2)).run(SignalledProcess.of(nodes, victim), pause);
+            }
             case SLOW_WORKER, STARVE_WORKER -> {
                 throttle(victim, disturbance == Disturbance.SLOW_WORKER ? SLOW_SHARE : STARVED_SHARE);
                 awaitDemotion();
@@ -143,6 +156,13 @@ final class Disturber {
                 int follower = Victims.mereFollower(brokers);
                 cures.add(new Throttle(brokers.pids().get(follower), SLOW_SHARE)::close);
                 awaitBrokersDemotion(follower);
+            }
+            case SLOW_BROKERS_IN_TURN -> {
+                for (int turn = 0; turn < BROKERS_TURNS; turn++) {
+                    try (var _ = new Throttle(brokers.pids().get(turn % 2), SLOW_SHARE)) {
+                        Waits.sleep(BROKERS_TURN);
+                    }
+                }
             }
             case SLOW_BROKER_DISK -> {
                 brokers.slowOneDisk(BROKER_DISK_DELAY);

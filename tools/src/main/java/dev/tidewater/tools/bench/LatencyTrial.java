@@ -172,6 +172,10 @@ final class LatencyTrial {
             double promptSeconds = (double) Promptness.secondsUntilPrompt(latencies, output.name(), steady, whole);
             figures.computeIfPresent("prompt_s", (_, seconds) -> Math.max(seconds, promptSeconds));
             put(output.name() + "_max_ms", other, other.maxMs());
+            put(
+                    output.name() + "_extra_ms",
+                    other,
+                    other.maxMs() - latencies.summary(output.name(), steady).maxMs());
             put(output.name() + "_p99_ms", other, other.p99Ms());
             ratio(output.name() + "_p99_ratio", other, latencies.summary(output.name(), steady));
             ratio(
