@@ -23,13 +23,12 @@ import java.util.stream.Stream;
 
 /// The latency of the log alone: a relay that copies each lane to a sink with Tidewater's own client, under the
 /// case's load, with as many threads as the case has event loops. Its lanes are on the brokers that have the job's.
-/// It goes through the same spells of weather as the job did, in a third of the time.
+/// It goes through the same spells of weather as the job did, but more quickly.
 final class Floor {
     /// The batchings that are tried, as the least time between two requests to a broker.
     private static final List<String> INTERVALS_US = List.of("0", "1000");
 
     private static final int WARM_UP_SECONDS = 2;
-    private static final int SPEED = 3;
 
     private Floor() {}
 
@@ -44,11 +43,17 @@ final class Floor {
                     .config()
                     .withProperty(KafkaConfig.LINGER_US, interval)
                     .withProperty(KafkaConfig.FETCH_INTERVAL_US, interval);
-            results.add(run(rig, spec, config, "floor-" + interval, Math.ceilDiv(timed.to() - timed.from(), SPEED)));
+            results.add(
+                    run(rig, spec, config, "floor-" + interval, Math.ceilDiv(timed.to() - timed.from(), speed(spec))));
         }
         return results.stream()
                 .min(Comparator.comparingDouble(Latencies.Summary::p99Ms))
                 .orElseThrow();
+    }
+
+    /// How many times as long the job was timed. A run in rough weather is long, since it has a drain and a kill too.
+    private static int speed(Case spec) {
+        return spec.roughWeather ? 6 : 3;
     }
 
     private static Latencies.Summary run(Rig rig, Case spec, KafkaConfig config, String name, long seconds)
@@ -62,7 +67,7 @@ final class Floor {
         try (Load.Run load = rig.load(spec, route).start(spec.rate, Cohorts.NONE, log)) {
             from = Instant.now().getEpochSecond() + 1 + WARM_UP_SECONDS;
             // The job has a worker out of the weather too, which is the one to be killed.
-            try (var _ = rig.weather(spec, from, SPEED, List.copyOf(workers.subList(1, spec.workers)))) {
+            try (var _ = rig.weather(spec, from, speed(spec), List.copyOf(workers.subList(1, spec.workers)))) {
                 load.continueFor(Duration.between(Instant.now(), Instant.ofEpochSecond(from + seconds)));
             }
             boolean complete = load.finish().allAnswered();

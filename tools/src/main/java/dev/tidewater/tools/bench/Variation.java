@@ -89,7 +89,7 @@ final class Variation {
             throw new IllegalArgumentException(
                     spec.name + " is checked from one broker's files, so it needs exactly three.");
         }
-        spec.extraWarmUpSeconds = extraWarmUpSeconds;
+        spec.extraWarmUpSeconds += extraWarmUpSeconds;
         spec.seeded |= seeded;
         if (spec.seeded && spec.backlog > 0) {
             throw new IllegalArgumentException("--seeded does not go with " + spec.name + ", which times a backlog.");
