@@ -22,14 +22,15 @@ class PlacementTest {
     private Map<Partition, List<Integer>> orders = Map.of();
 
     @Test
-    void aLaneHasOneTrioAndLaterStagesAndWindowsAnother() {
+    void aLaneAndAllItsSinksHaveOneTrioAndLaterStagesAnother() {
         place("aaabbbccc");
         assertThat(of("scores")).isEqualTo(of("in"));
         assertThat(of("ledger").subList(1, 1 + LANES)).isEqualTo(of("in"));
         assertThat(of("alerts")).isEqualTo(of("exchange.again"));
         assertThat(of("in").stream().map(Set::copyOf).distinct()).hasSize(2);
-        assertThat(brokersOf("in")).hasSize(6).doesNotContainAnyElementsOf(brokersOf("windows"));
-        assertThat(brokersOf("windows")).hasSize(3).isEqualTo(brokersOf("alerts"));
+        assertThat(brokersOf("in")).hasSize(6).doesNotContainAnyElementsOf(brokersOf("alerts"));
+        assertThat(brokersOf("alerts")).hasSize(3);
+        assertThat(of("windows")).isEqualTo(of("in"));
     }
 
     @Test
