@@ -116,11 +116,13 @@ public final class BusyKey {
     }
 
     static void receive(List<Sent> records) {
-        BinRunner runner = new BinRunner(LAYOUT, new LaneId(2, 0), new Signer(LAYOUT.spec()));
+        var input = new dev.tidewater.core.input.LaneInput(LAYOUT, new LaneId(2, 0), new Signer(LAYOUT.spec()));
+        var inHand = input.newRecord();
+        BinRunner runner = input.runner;
         Bin bin = new Bin(new Absent(), RECEIVER, new AgendaBudget(1 << 30), output -> {
             if (output.channel == Stage.REJECTS) throw new AssertionError(new String(output.note.toArray()));
         });
-        for (Sent record : records) runner.apply(bin, BUSY_BIN, record, 0);
+        for (Sent record : records) input.intake.apply(bin, input.classify(record, inHand), 0);
         while (bin.nextDueMs() < Long.MAX_VALUE) runner.applyDue(bin, 0, 512);
     }
 

@@ -109,6 +109,17 @@ class ArchitectureTest {
         }
     }
 
+    /// Bins only compute. What losses, resizes, bridges and savepoints mean for a record is decided in `core.input`.
+    @Test
+    void aBinKnowsNoFeature() {
+        checkPart("core", "bin", "model log wire state");
+    }
+
+    @Test
+    void theInputKnowsNoWorker() {
+        checkPart("core", "input", "bin model log wire state ledger bridge resize savepoint");
+    }
+
     /// Each of `others` is a part, or a single class of one.
     private static void checkPart(String whole, String part, String others) {
         String[] allowed = Stream.of((part + " " + others).split(" "))

@@ -27,9 +27,9 @@ import org.jspecify.annotations.Nullable;
 /// The entries of one [Turn] can be more than the heap holds. They then come back in *portions*. Each is all of them
 /// below the [Floor] of the pages with the rest, which wait until it is gone. What is loaded and lies above that floor
 /// goes back in order, so the pages are sorted by merging as the crowd is worked off.
-final class Agenda {
+public final class Agenda {
     static final long NEVER = Long.MAX_VALUE;
-    static final int PAGE_BYTES = 8 << 10;
+    public static final int PAGE_BYTES = 8 << 10;
     private static final int PAGES_PER_STEP = 8;
     /// A page with one large entry can be hundreds of times the usual size.
     private static final int PAGE_BYTES_PER_STEP = 2 * PAGES_PER_STEP * PAGE_BYTES;
@@ -49,13 +49,15 @@ final class Agenda {
 
     private static final TreeSet<Page> NO_PAGES = new TreeSet<>();
 
-    interface Taker {
+    public interface Taker {
         void take(long timeMs, Slice entry);
     }
 
+    /// Some entries that are kept in a cell.
+    ///
     /// @param floor none of its entries for `firstMs` lies below it. It is not stored.
-    record Page(long firstMs, Floor floor, long number) implements Comparable<Page> {
-        static final Floor UNKNOWN = Floor.OF_TIMERS;
+    public record Page(long firstMs, Floor floor, long number) implements Comparable<Page> {
+        public static final Floor UNKNOWN = Floor.OF_TIMERS;
 
         @Override
         public int compareTo(Page other) {
@@ -68,7 +70,7 @@ final class Agenda {
             return floor.isAmongTimers() ? Turn.ofTimers(firstMs) : Turn.ofRecords(firstMs);
         }
 
-        Slice cell() {
+        public Slice cell() {
             return cellOf(number);
         }
     }
@@ -76,7 +78,7 @@ final class Agenda {
     /// Pages count up from 0, and the negative numbers are a [BoundedCover]'s.
     static Slice cellOf(long number) {
         return Slice.of(ByteBuffer.allocate(Integer.BYTES + Long.BYTES)
-                .putInt(Effects.AGENDA_STATE)
+                .putInt(CellNames.AGENDA_STATE)
                 .putLong(number)
                 .array());
     }
@@ -602,13 +604,13 @@ final class Agenda {
         return turn > pinnedThroughTurn && (Turn.timeMs(turn) > keptThroughMs || budget.isFarOverdrawn());
     }
 
-    static void writeEntry(ByteWriter out, long timeMs, Slice entry) {
+    public static void writeEntry(ByteWriter out, long timeMs, Slice entry) {
         out.putVarint(timeMs);
         out.putVarint(entry.length());
         entry.copyTo(out);
     }
 
-    static void readEntries(ByteReader in, Taker taker) {
+    public static void readEntries(ByteReader in, Taker taker) {
         Slice entry = new Slice();
         while (in.remaining() > 0) {
             long timeMs = in.getVarint();
@@ -637,13 +639,13 @@ final class Agenda {
     }
 
     /// Shows the entries that a capture wrote. Those in pages are not among them.
-    static void readCaptured(ByteReader in, Taker taker) {
+    public static void readCaptured(ByteReader in, Taker taker) {
         var _ = in.getVarint();
         readPages(in, _ -> {});
         readEntries(in, taker);
     }
 
-    static void writePages(ByteWriter out, long written, List<Page> index) {
+    public static void writePages(ByteWriter out, long written, List<Page> index) {
         out.putVarint(written);
         out.putVarint(index.size());
         for (Page page : index) {

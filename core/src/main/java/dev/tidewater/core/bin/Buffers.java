@@ -4,7 +4,7 @@ import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Slice;
 
 /// No budget counts a lane's reused buffers, so none may stay large between the lane's turns.
-final class Buffers {
+public final class Buffers {
     static final int KEPT_BYTES = 64 << 10;
     /// The same for a list of small objects.
     static final int KEPT_ITEMS = 1 << 10;
@@ -13,7 +13,7 @@ final class Buffers {
 
     private Buffers() {}
 
-    static void trim(ByteWriter buffer) {
+    public static void trim(ByteWriter buffer) {
         if (buffer.array().length > KEPT_BYTES) {
             buffer.release();
         }

@@ -11,6 +11,9 @@ import dev.tidewater.core.model.KeyHash;
 
 /// How the cells of a keyed function's state are named, for tools that read or write checkpoints.
 public final class CellNames {
+    /// Cells start with a number for their state. This one is the agenda's.
+    public static final int AGENDA_STATE = 0;
+
     private CellNames() {}
 
     /// A state's number follows from its name, so that a new version of the job finds the same cells.
@@ -20,7 +23,7 @@ public final class CellNames {
     }
 
     /// The same in any version, where an earlier state of that name may have been dropped.
-    static int stateNumber(Graph graph, Node.Keyed operator, State state) {
+    public static int stateNumber(Graph graph, Node.Keyed operator, State state) {
         return stateNumber(operator.name(), graph.numbering().cellsOf(operator.name(), state.name()));
     }
 

@@ -14,23 +14,23 @@ import java.util.TreeSet;
 /// it is a single value or a narrower total, and whichever owner sent it.
 ///
 /// Wide totals come first, so these never overlap. A checkpoint is taken only between two times, and needs none of it.
-final class Cover {
+public final class Cover {
     private static final Comparator<Block> ORDER =
             Comparator.comparingInt(Block::stage).thenComparingInt(Block::first);
 
     private final Layout layout;
     private final Map<ByteBuffer, NavigableSet<Block>> byKey = new HashMap<>();
 
-    Cover(Layout layout) {
+    public Cover(Layout layout) {
         this.layout = layout;
     }
 
-    void add(Entries total) {
+    public void add(Entries total) {
         byKey.computeIfAbsent(ByteBuffer.wrap(total.key.toArray()), _ -> new TreeSet<>(ORDER))
                 .add(Block.read(total.cause));
     }
 
-    boolean includes(Entries record) {
+    public boolean includes(Entries record) {
         Slice key = record.key;
         NavigableSet<Block> applied = byKey.get(ByteBuffer.wrap(key.array(), key.offset(), key.length()));
         Block senders = applied == null ? null : Block.of(record.cause, layout);

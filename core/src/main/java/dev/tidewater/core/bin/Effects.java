@@ -11,8 +11,6 @@ import java.util.Arrays;
 /// The outputs and timers that one input has caused so far. Nothing reaches the bin until the input has run to its end,
 /// so an input that throws, or meets a cold cell, leaves no trace.
 final class Effects {
-    /// Cells start with a number for their state. This one is the agenda's.
-    static final int AGENDA_STATE = 0;
 
     /// A timer that was set, as an agenda entry.
     @SuppressWarnings("ArrayRecordComponent") // Never compared.

@@ -4,7 +4,6 @@ import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Headers;
 import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.api.graph.Node;
-import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.KeyHash;
@@ -27,9 +26,9 @@ import org.jspecify.annotations.Nullable;
 /// ```
 /// A record sent to an exchange has its input's cause, followed by its index among what that input sent. It is the
 /// same on any replay, so it also tells repeats apart.
-final class Entries {
+public final class Entries {
     /// Stands for an envelope with no headers, whose timestamp is its entry's time. It takes one byte.
-    static final Envelope IMPLIED = new Envelope(Long.MIN_VALUE, Headers.NONE);
+    public static final Envelope IMPLIED = new Envelope(Long.MIN_VALUE, Headers.NONE);
 
     private static final int TIMER = 0;
     private static final int RECORD = 1;
@@ -37,13 +36,13 @@ final class Entries {
     private static final int EVENT_CAUSE_BYTES = 1 + 2 * Integer.BYTES + Long.BYTES;
 
     private final ByteReader in = new ByteReader();
-    final Slice cause = new Slice();
-    final Slice key = new Slice();
-    final Slice value = new Slice();
-    int node;
-    long tag;
+    public final Slice cause = new Slice();
+    public final Slice key = new Slice();
+    public final Slice value = new Slice();
+    public int node;
+    public long tag;
 
-    static void writeEventCause(ByteWriter out, LaneId lane, long offset) {
+    public static void writeEventCause(ByteWriter out, LaneId lane, long offset) {
         out.putByte(RECORD);
         out.putInt(lane.stage());
         out.putInt(lane.index());
@@ -52,26 +51,26 @@ final class Entries {
 
     /// For a bridge's copy that waits for its own timestamp. It names the original, so the order within a millisecond
     /// does not depend on that of the copying.
-    static void writeOriginalsCause(ByteWriter out, Stage home, Origin origin) {
+    public static void writeOriginalsCause(ByteWriter out, Stage home, Origin origin) {
         writeEventCause(
                 out, new LaneId(home.index(), home.lanes() + origin.lane().index()), origin.offset());
     }
 
     /// The partition and offset that [#writeOriginalsCause] wrote.
-    static Origin originalOf(Slice cause, Stage home) {
+    public static Origin originalOf(Slice cause, Stage home) {
         Origin event = eventOf(cause);
         return new Origin(new LaneId(event.lane().stage(), event.lane().index() - home.lanes()), event.offset());
     }
 
     /// The lane and offset that [#writeEventCause] wrote.
-    static Origin eventOf(Slice cause) {
+    public static Origin eventOf(Slice cause) {
         ByteReader fields = new ByteReader().reset(cause);
         var _ = fields.getByte();
         return new Origin(new LaneId(fields.getInt(), fields.getInt()), fields.getLong());
     }
 
     /// For one that counts on arrival. It follows those that waited for the same time, in later stages too.
-    static void writeArrivalCause(ByteWriter out, LaneId lane, long offset) {
+    public static void writeArrivalCause(ByteWriter out, LaneId lane, long offset) {
         writeEventCause(out, new LaneId(lane.stage(), Integer.MIN_VALUE | lane.index()), offset);
     }
 
@@ -82,7 +81,7 @@ final class Entries {
         Partition partition = bridged != null && lane >= stage.lanes()
                 ? new Partition(bridged, lane - stage.lanes())
                 : stage.partition(lane & Integer.MAX_VALUE);
-        return "offset " + Rewinds.plainOffset(offset) + " of " + partition;
+        return "offset " + Origin.plainOffset(offset) + " of " + partition;
     }
 
     /// Where the event lies that a cause goes back to. Null for a timer's or a total's, and for foreign bytes.
@@ -111,7 +110,7 @@ final class Entries {
         key.copyTo(out);
     }
 
-    static void writeTimer(ByteWriter out, int stage, Slice key, int node, long tag) {
+    public static void writeTimer(ByteWriter out, int stage, Slice key, int node, long tag) {
         out.putByte(TIMER);
         writeTimerCause(out, stage, key, node, tag);
     }
@@ -123,7 +122,7 @@ final class Entries {
     }
 
     @SuppressWarnings("ReferenceEquality")
-    static void writeRecord(ByteWriter out, Slice cause, Slice key, Slice value, Envelope envelope) {
+    public static void writeRecord(ByteWriter out, Slice cause, Slice key, Slice value, Envelope envelope) {
         out.putByte(RECORD);
         cause.copyTo(out);
         ByteReader.putSized(out, key);
@@ -136,11 +135,11 @@ final class Entries {
         out.putInt(cause.length());
     }
 
-    static boolean isTimer(Slice entry) {
+    public static boolean isTimer(Slice entry) {
         return entry.array()[entry.offset()] == TIMER;
     }
 
-    static int compare(Slice one, Slice other) {
+    public static int compare(Slice one, Slice other) {
         return Arrays.compareUnsigned(
                 one.array(), one.offset(), endOf(one), other.array(), other.offset(), endOf(other));
     }
@@ -164,7 +163,7 @@ final class Entries {
         return mismatch(prefix, timer) == prefix.length();
     }
 
-    static Slice causeOf(Slice record) {
+    public static Slice causeOf(Slice record) {
         return new Slice().set(record.array(), record.offset() + 1, causeLength(record));
     }
 
@@ -186,7 +185,7 @@ final class Entries {
     }
 
     /// That of the record entry which was read last, and is due at this time.
-    Envelope envelope(long timeMs) {
+    public Envelope envelope(long timeMs) {
         int length = in.remaining() - Integer.BYTES;
         return length == 1
                 ? new Envelope(timeMs, Headers.NONE)
@@ -194,7 +193,7 @@ final class Entries {
     }
 
     /// Points this object's fields at an entry's parts.
-    void read(Slice entry) {
+    public void read(Slice entry) {
         byte[] bytes = entry.array();
         if (isTimer(entry)) {
             cause.set(bytes, entry.offset() + 1, entry.length() - 1);

@@ -11,7 +11,6 @@ import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.RejectReason;
 import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.state.Prefetcher;
-import dev.tidewater.core.table.TableCache;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +77,7 @@ final class Step {
 
     /// Null outside a writer.
     @Nullable
-    TableCache tables;
+    TableSource tables;
 
     private RejectReason blamed = RejectReason.EXCEPTION;
     private long blamedCall;

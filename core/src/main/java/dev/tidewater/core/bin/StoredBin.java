@@ -18,7 +18,7 @@ import java.util.TreeMap;
 ///
 /// @param forwarded for each lane that has forwarded to the bin, the offset of the last record taken
 @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-record StoredBin(
+public record StoredBin(
         long[] produced,
         int[] digests,
         Map<LaneId, Long> forwarded,
@@ -66,7 +66,7 @@ record StoredBin(
         }
     }
 
-    static StoredBin read(ByteBuffer stored, Stage stage) {
+    public static StoredBin read(ByteBuffer stored, Stage stage) {
         ByteReader in = readerOf(stored);
         int format = in.getByte();
         Counts rejects = new Counts();
@@ -102,7 +102,7 @@ record StoredBin(
     }
 
     /// Writes what precedes the agenda of a bin that has no rows, and has produced nothing.
-    static void writeUnused(ByteWriter out, Stage stage, Map<LaneId, Long> forwarded) {
+    public static void writeUnused(ByteWriter out, Stage stage, Map<LaneId, Long> forwarded) {
         writeChannelCount(out, stage);
         out.putByte(FORMAT);
         for (int channel = 0; channel < stage.channels().size(); channel++) {

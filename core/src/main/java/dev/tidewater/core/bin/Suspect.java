@@ -5,9 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidewater.api.guard.Failure;
 import dev.tidewater.api.guard.InputId;
 import dev.tidewater.api.guard.Limits;
-import dev.tidewater.core.ledger.HungCall;
-import dev.tidewater.core.ledger.Rejection;
-import dev.tidewater.core.ledger.StuckInput;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.Layout;
@@ -33,7 +30,7 @@ public final class Suspect {
 
     public final int bin;
     public final InputId id;
-    /// See [Rejection#keyId].
+    /// A hash of its key.
     public final long keyId;
 
     private final int stage;
@@ -48,7 +45,7 @@ public final class Suspect {
 
     boolean isRetryDue;
     Duration retryTime = Limits.GENEROUS.time();
-    /// The [StuckInput#attempt] that it was last allowed, or 0.
+    /// The [Suspects.Stuck#attempt] that it was last allowed, or 0.
     int attempt;
 
     Suspect(int stage, int bin, InputId id, byte[] cause, byte[] key, boolean isOfAgenda, Failure failure) {
@@ -81,10 +78,10 @@ public final class Suspect {
     }
 
     /// The same for a stuck input's present attempt, unless it has had that already.
-    public void allow(StuckInput stuck) {
-        isRetryDue |= attempt != stuck.attempt();
-        attempt = stuck.attempt();
-        retryTime = Duration.ofMillis(stuck.limitMs());
+    public void allow(int allowed, long limitMs) {
+        isRetryDue |= attempt != allowed;
+        attempt = allowed;
+        retryTime = Duration.ofMillis(limitMs);
     }
 
     /// Takes back a try that has not begun.
@@ -99,13 +96,12 @@ public final class Suspect {
         return failure.kind() == Failure.Kind.STUCK;
     }
 
-    public HungCall.Name name(Layout layout) {
-        boolean isOwnEvent = cause[0] != TIMER
+    /// Whether it is an event whose record, or whose original, lies in its key's lane.
+    public boolean isInOwnLane(Layout layout) {
+        return cause[0] != TIMER
                 && causeStage() == stage
                 && ByteBuffer.wrap(cause).getInt(1 + Integer.BYTES)
                         == layout.stage(stage).laneOf(KeyHash.of(key, 0, key.length));
-        return new HungCall.Name(
-                isEvent() ? offset() : Rejection.NO_OFFSET, describe(layout), keyText(), isOwnEvent ? offset() : 0);
     }
 
     public boolean isRetryDue() {

@@ -2,29 +2,24 @@ package dev.tidewater.core.bin;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.guard.Failure;
-import dev.tidewater.api.guard.Hang;
 import dev.tidewater.api.guard.InputId;
 import dev.tidewater.api.guard.LimitExceeded;
 import dev.tidewater.api.guard.LoneTry;
-import dev.tidewater.core.ledger.HungCall;
-import dev.tidewater.core.ledger.Rejection;
-import dev.tidewater.core.ledger.StuckInput;
-import dev.tidewater.core.ledger.StuckInputs;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.KeyHash;
-import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.RejectReason;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.BinState;
 import java.lang.ref.WeakReference;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /// The inputs of one lane that do not simply run: those that wait for a decision, and those that one has rejected.
@@ -39,15 +34,28 @@ public final class Suspects {
 
     private static final int MOST_REJECTED = 16_000;
 
+    /// An input that all writers know to have hung, or to keep failing.
+    ///
+    /// @param hang null unless it has hung
+    /// @param attempt rises whenever another try is allowed
+    /// @param isParked whether nothing may run it
+    public record Stuck(InputId id, int bin, @Nullable Failure hang, int attempt, boolean isParked) {}
+
+    /// A call of job code.
+    ///
+    /// @param input null for a rehearsal or an inspection
+    /// @param attempt that of a [Stuck] input's try, or 0
+    public record Running(int bin, long timeMs, @Nullable Suspect input, int attempt) {}
+
     private static final class Decision {
         final int bin;
         final String reason;
         /// The cells of the copy that came to its input last.
         WeakReference<@Nullable BinState> metBy = new WeakReference<>(null);
 
-        Decision(Rejection rejection) {
-            this.bin = rejection.bin();
-            this.reason = rejection.reason();
+        Decision(int bin, String reason) {
+            this.bin = bin;
+            this.reason = reason;
         }
     }
 
@@ -57,15 +65,15 @@ public final class Suspects {
     private final ByteWriter cause = new ByteWriter();
     private final Map<InputId, Suspect> waiting = new LinkedHashMap<>();
     private final Map<InputId, Decision> rejected = new HashMap<>();
-    /// Those that the ledger lists as stuck. The ones that have hung become suspects without a call.
-    private final Map<InputId, StuckInput> listed = new HashMap<>();
+    /// Of those that are stuck, the ones that have hung become suspects without a call.
+    private final Map<InputId, Stuck> listed = new HashMap<>();
     /// Those of them that have got through when they last came here.
     private final Set<InputId> passed = new HashSet<>();
     /// For each bin that has one, the time of its latest such input.
     private final Map<Integer, Long> latestByBin = new HashMap<>();
 
     private long latestMs = Long.MIN_VALUE;
-    /// See [HungCall#attempt]. The watchdog reads it.
+    /// See [Running#attempt]. The watchdog reads it.
     private volatile int attemptUnderWay;
 
     private boolean hasNew;
@@ -122,9 +130,9 @@ public final class Suspects {
 
     /// Runs an input that is no suspect so far.
     private @Nullable String meet(InputId id, Runnable call) {
-        StuckInput stuck = listed.get(id);
-        if (stuck != null && stuck.hasHung()) {
-            return conclude(stuck.call().failure());
+        Stuck stuck = listed.get(id);
+        if (stuck != null && stuck.hang() != null) {
+            return conclude(stuck.hang());
         }
         String rejection = judge(step.guard.run(call), call);
         if (stuck != null && !step.isCold) {
@@ -225,46 +233,39 @@ public final class Suspects {
     /// Has an input rejected from now on, without a call of the job's code. Returns its suspect, if it was waiting.
     ///
     /// Its key's later suspects failed on a copy that had got through it, so they have to run again.
-    public @Nullable Suspect reject(Rejection rejection) {
-        InputId input = rejection.input();
-        rejected.put(input, new Decision(rejection));
-        watch(rejection.bin(), input.timeMs());
+    public @Nullable Suspect reject(InputId input, int bin, String reason, LongPredicate isItsKeyId) {
+        rejected.put(input, new Decision(bin, reason));
+        watch(bin, input.timeMs());
         Suspect own = waiting.remove(input);
         waiting.values()
-                .removeIf(other -> other.bin == rejection.bin()
-                        && other.id.timeMs() >= input.timeMs()
-                        && (other.keyId == rejection.keyId() || rejection.keyId() == Rejection.NO_KEY_ID));
+                .removeIf(other ->
+                        other.bin == bin && other.id.timeMs() >= input.timeMs() && isItsKeyId.test(other.keyId));
         return own;
     }
 
-    /// Whether a suspect that holds up a copy comes before a rejected input of the same key.
-    public boolean isBefore(Suspect suspect, Rejection rejection, Bin copy) {
-        if (suspect.id.timeMs() != rejection.input().timeMs()) {
-            return suspect.id.timeMs() < rejection.input().timeMs();
-        }
-        if (rejection.offset() != Rejection.NO_OFFSET) {
-            return !suspect.isEvent() || suspect.offset() < rejection.offset();
-        }
-        // No checkpoint falls among the timers or an exchange's records of one time.
-        Decision decision = rejected.get(rejection.input());
-        return !suspect.isEvent() && decision != null && !decision.metBy.refersTo(copy.cells);
+    /// Whether an input is rejected, and this copy of its bin was not the last to come to it.
+    public boolean hasYetToMeet(Bin copy, InputId input) {
+        Decision decision = rejected.get(input);
+        return decision != null && !decision.metBy.refersTo(copy.cells);
     }
 
-    /// Has the inputs that have hung become suspects, and keeps rehearsals from all calls that have.
-    public void heed(StuckInputs stuck) {
+    /// Has the inputs that have hung become suspects, in place of those that were listed before.
+    public void list(List<Stuck> stuck) {
         listed.clear();
-        for (StuckInput input : stuck.all()) {
+        for (Stuck input : stuck) {
             listed.put(input.id(), input);
             watch(input.bin(), input.id().timeMs());
             Suspect suspect = waiting.get(input.id());
-            if (suspect != null
-                    && input.hasHung()
-                    && (suspect.attempt != input.attempt() || input.phase().parks())) {
-                suspect.failure = input.call().failure();
+            if (suspect != null && input.hang() != null && (suspect.attempt != input.attempt() || input.isParked())) {
+                suspect.failure = input.hang();
             }
         }
         passed.retainAll(listed.keySet());
-        stuck.withoutInput().forEach(call -> watch(call.bin(), call.timeMs() + UNREHEARSED_MS));
+    }
+
+    /// Keeps rehearsals from a bin for a while, since one has hung at this time.
+    public void barRehearsals(int bin, long timeMs) {
+        watch(bin, timeMs + UNREHEARSED_MS);
     }
 
     /// Whether a stuck input got through when it last came here.
@@ -272,29 +273,20 @@ public final class Suspects {
         return passed.contains(input);
     }
 
-    /// Describes a hang, if it is in this lane's step. It only reads, since another thread may call it.
-    public @Nullable HungCall describe(Hang hang, Writer writer, long nowMs, Layout layout) {
+    /// The call that has hung, if it is in this lane's step. It only reads, since another thread may call it.
+    public @Nullable Running describe(Failure hang) {
         long call = step.call;
         if (!step.guard.isIn(call)) {
             return null;
         }
-        HungCall described = HungCall.withoutInput(writer, nowMs, binOfStep(), step.timeMs, hang);
+        Suspect input = null;
         if (!step.isRehearsal && !step.isInspection) {
             ByteWriter itsCause = new ByteWriter();
             step.cause.accept(itsCause);
-            Suspect input = suspectOfStep(itsCause.toArray(), hang.failure());
-            described = new HungCall(
-                    writer,
-                    nowMs,
-                    input.bin,
-                    input.id.timeMs(),
-                    input.id,
-                    input.keyId,
-                    input.name(layout),
-                    attemptUnderWay,
-                    described.hang());
+            input = suspectOfStep(itsCause.toArray(), hang);
         }
-        return step.guard.isIn(call) ? described : null;
+        Running running = new Running(binOfStep(), step.timeMs, input, attemptUnderWay);
+        return step.guard.isIn(call) ? running : null;
     }
 
     /// Whether an input has failed since the last search for more, in a way that makes another search worth its cost.

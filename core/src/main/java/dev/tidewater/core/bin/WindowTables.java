@@ -21,11 +21,11 @@ import org.jspecify.annotations.Nullable;
 /// A table is sealed when the bin's time reaches its closing time: no later input finds its rows, so they can close at
 /// any pace. They do so in the order that their timers would have. The heap that they take is lent by a budget, and a
 /// window that gets no row is kept in a cell. See `journal/window-tables.md`.
-final class WindowTables {
+public final class WindowTables {
     private static final int TABLE_OVERHEAD_BYTES = 240;
 
     /// Takes a window that there is no room for.
-    interface Overflow {
+    public interface Overflow {
         void keep(Window window, Slice key, Slice total);
     }
 
@@ -279,7 +279,7 @@ final class WindowTables {
     }
 
     /// Shows each row that a capture wrote.
-    static void readRows(ByteReader in, Overflow taker) {
+    public static void readRows(ByteReader in, Overflow taker) {
         Slice key = new Slice();
         Slice total = new Slice();
         while (in.remaining() > 0) {

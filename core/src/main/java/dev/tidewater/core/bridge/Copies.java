@@ -3,7 +3,6 @@ package dev.tidewater.core.bridge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.graph.Graph;
-import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
@@ -54,7 +53,7 @@ public final class Copies {
 
     /// The end of a reject's reason, which leads to the original.
     public static String whereFrom(Origin origin) {
-        return "; see offset " + Rewinds.plainOffset(origin.offset()) + " of the bridged topic's partition "
+        return "; see offset " + Origin.plainOffset(origin.offset()) + " of the bridged topic's partition "
                 + origin.lane().index();
     }
 

@@ -54,7 +54,7 @@ final class StaleCopies implements AutoCloseable {
 
         void add(LogRecord copy, Origin origin) {
             int partition = origin.lane().index();
-            originals.put(partition, including(originalsIn(partition), Rewinds.plainOffset(origin.offset())));
+            originals.put(partition, including(originalsIn(partition), Origin.plainOffset(origin.offset())));
             offsets = including(offsets, copy.offset());
             bytes += RECORD_OVERHEAD_BYTES + copy.key().length() + copy.value().length();
         }

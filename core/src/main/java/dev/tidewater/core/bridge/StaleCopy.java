@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.Headers;
 import dev.tidewater.api.graph.Envelope;
-import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Topic;
@@ -44,7 +43,7 @@ record StaleCopy(
 
     @Override
     public long offset() {
-        return Rewinds.plainOffset(origin.offset());
+        return Origin.plainOffset(origin.offset());
     }
 
     /// Its time has been judged already.

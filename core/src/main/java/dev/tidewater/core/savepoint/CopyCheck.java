@@ -2,7 +2,6 @@ package dev.tidewater.core.savepoint;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogGapException;
@@ -112,7 +111,7 @@ final class CopyCheck {
                 || !originals.ends().containsKey(origin.lane().index())) {
             return;
         }
-        long offset = Rewinds.plainOffset(origin.offset());
+        long offset = Origin.plainOffset(origin.offset());
         Copy known = copies.get(origin.lane().index());
         // Of two copies from one offset, the bins have taken the first.
         if (known == null || known.originOffset() < offset) {

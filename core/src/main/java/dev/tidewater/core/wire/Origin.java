@@ -15,6 +15,9 @@ public record Origin(
         LaneId lane, long offset, long timeMs, @Nullable Timing timing) {
     public static final String HEADER = "tidewater.origin";
 
+    /// Above so many bits, an origin's offset counts the losses after which its partition has used that offset again.
+    public static final int OFFSET_BITS = 48;
+
     /// The version of a copy that has no time, whether a source or a bridge made it.
     public static final int UNTIMED = 1;
 
@@ -94,6 +97,11 @@ public record Origin(
             out.putVarint(timeMs);
         }
         signer.sign(out, home, key, value);
+    }
+
+    /// The record's own offset, given that of its origin.
+    public static long plainOffset(long originOffset) {
+        return originOffset & ((1L << OFFSET_BITS) - 1);
     }
 
     /// Reads a header, or returns null if Tidewater did not write it for this record.

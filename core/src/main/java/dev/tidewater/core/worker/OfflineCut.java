@@ -2,7 +2,6 @@ package dev.tidewater.core.worker;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.core.bin.OfflineTranslator;
 import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.Rewinds;
@@ -20,6 +19,7 @@ import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.core.savepoint.SavedStage;
 import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.core.table.OfflineTables;
+import dev.tidewater.core.translation.OfflineTranslator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;

@@ -152,7 +152,7 @@ class BinRunnerTest {
         watched.applyInTurn(Event.of(1, "a", "0"));
 
         watched.cells.isCold = () -> true;
-        watched.runner.rehearse(watched.bin, Event.of(2, "a", "say"), 1);
+        watched.runner.rehearse(watched.bin, watched.classify(Event.of(2, "a", "say")), 1);
         watched.runner.rehearseDue(watched.bin, 10, 100, () -> true);
 
         assertThat(seen).isEmpty();
@@ -166,8 +166,8 @@ class BinRunnerTest {
                 .forEach(watched::applyInTurn);
 
         watched.runner.rehearseDue(watched.bin, 10, 100, () -> true);
-        watched.runner.rehearse(watched.bin, Event.of(15, "a", "say"), 15);
-        watched.runner.rehearse(watched.bin, Event.of(15, "c", "say"), 15);
+        watched.runner.rehearse(watched.bin, watched.classify(Event.of(15, "a", "say")), 15);
+        watched.runner.rehearse(watched.bin, watched.classify(Event.of(15, "c", "say")), 15);
 
         assertThat(seen).containsExactly("/1/0/t0", "/0/t0", "/say");
         assertThat(watched.outputs).allMatch(List::isEmpty);

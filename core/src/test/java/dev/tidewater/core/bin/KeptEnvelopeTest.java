@@ -11,8 +11,7 @@ class KeptEnvelopeTest {
     void anEventThatWaitsForItsTimeIsWholeForAVersionThatCameMeanwhile() {
         var text = Codecs.strings();
         OneBin one = new OneBin(0, 1 << 20, in -> in.sink("out", text));
-        assertThat(one.runner.applyOrKeep(one.bin, 0, OneBin.Event.of(20, "k", "v"), 5, 20))
-                .isTrue();
+        assertThat(one.applyOrKeep(OneBin.Event.of(20, "k", "v"), 5)).isTrue();
 
         one.upgrade(
                 2,

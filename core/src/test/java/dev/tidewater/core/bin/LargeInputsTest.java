@@ -52,7 +52,7 @@ class LargeInputsTest {
     }
 
     private static boolean tryOnce(OneBin one) {
-        return one.runner.apply(one.bin, 0, Event.of(1, "k", ""), 1);
+        return one.apply(Event.of(1, "k", ""));
     }
 
     /// A search of all earlier writes for each read would pass the call's limit many times over.

@@ -22,6 +22,7 @@ import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.savepoint.Item;
+import dev.tidewater.core.translation.OfflineTranslator;
 import dev.tidewater.core.wire.Block;
 import dev.tidewater.core.wire.Total;
 import dev.tidewater.testing.KnownBug;

@@ -9,6 +9,9 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.KeyedStream;
 import dev.tidewater.api.Params;
 import dev.tidewater.api.graph.GraphChange;
+import dev.tidewater.core.input.InputRecord;
+import dev.tidewater.core.input.Intake;
+import dev.tidewater.core.input.LaneInput;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.JobSpec;
@@ -28,14 +31,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// The only bin of one stage of a job with text for keys and values, driven by hand.
-final class OneBin {
-    record Event(long offset, long timestampMs, Slice key, Slice value) implements LogRecord {
+public final class OneBin {
+    public record Event(long offset, long timestampMs, Slice key, Slice value) implements LogRecord {
         @Override
         public Headers headers() {
             return Headers.NONE;
         }
 
-        static Event of(long timeMs, String key, String value) {
+        public static Event of(long timeMs, String key, String value) {
             return new Event(0, timeMs, Slice.of(key.getBytes(UTF_8)), Slice.of(value.getBytes(UTF_8)));
         }
 
@@ -54,6 +57,7 @@ final class OneBin {
 
     final MapCells cells = new MapCells();
     final BinRunner runner;
+    private final LaneInput input;
     private final Stage stage;
     private Layout layout;
     private AgendaBudget budget;
@@ -67,7 +71,8 @@ final class OneBin {
         outputs = Stream.<List<String>>generate(ArrayList::new)
                 .limit(layout.stage(stage).channels().size())
                 .toList();
-        runner = new BinRunner(layout, new LaneId(stage, 0), new Signer(layout.spec()));
+        input = new LaneInput(layout, new LaneId(stage, 0), new Signer(layout.spec()));
+        runner = input.runner;
         this.stage = layout.stage(stage);
         budget = new AgendaBudget(agendaBytes);
         bin = newBin();
@@ -99,7 +104,7 @@ final class OneBin {
         return budget.usedBytes();
     }
 
-    static Layout layoutOf(Consumer<KeyedStream<String, String>> operators) {
+    public static Layout layoutOf(Consumer<KeyedStream<String, String>> operators) {
         return new Layout(
                 Flow.graphOf(new TextJob("job", operators), Map.of()), new JobSpec(1, 1, 1, 1, "secret", Map.of()));
     }
@@ -114,13 +119,26 @@ final class OneBin {
     /// Applies all that is due by the event's time, and then the event.
     void applyInTurn(Event event) {
         workOff(event.timestampMs());
-        while (!runner.apply(bin, 0, event, event.timestampMs())) {
+        while (!apply(event)) {
             Thread.onSpinWait();
         }
     }
 
+    InputRecord classify(Event event) {
+        return input.classify(event, input.newRecord());
+    }
+
+    /// Returns false if a cell is cold.
+    boolean apply(Event event) {
+        return input.intake.apply(bin, classify(event), event.timestampMs()) != Intake.Outcome.COLD;
+    }
+
+    boolean applyOrKeep(Event event, long laneMs) {
+        return input.intake.applyOrKeep(bin, classify(event), laneMs, event.timestampMs());
+    }
+
     Passing applyAhead(Event event) {
-        return runner.applyAhead(bin, event, event.timestampMs());
+        return input.intake.applyAhead(bin, classify(event), event.timestampMs());
     }
 
     /// Has the event pass what is due if it can, and now and then works a little of that off. Returns whether it

@@ -115,9 +115,9 @@ class SealedWindowsTest {
         one.runner.setFormat(Formats.SECOND);
         one.applyInTurn(Event.of(1, "a", "1"));
 
-        assertThat(one.runner.applyPastWindows(one.bin, Event.of(13, "a", "13"), 13))
+        assertThat(one.runner.applyPastWindows(one.bin, one.classify(Event.of(13, "a", "13")), 13))
                 .isTrue();
-        assertThat(one.runner.applyPastWindows(one.bin, Event.of(14, "a", "9"), 14))
+        assertThat(one.runner.applyPastWindows(one.bin, one.classify(Event.of(14, "a", "9")), 14))
                 .isFalse();
         assertThat(one.runner.suspects().waiting()).isEmpty();
     }

@@ -63,7 +63,7 @@ class ShownStateTest {
         assertThat(String.valueOf(one.runner.describe(one.bin, first.key(), 1))).contains("was stopped");
 
         assertThat(hangs).isEmpty();
-        assertThat(one.runner.apply(one.bin, 0, Event.of(2, "k", "b"), 2)).isTrue();
+        assertThat(one.apply(Event.of(2, "k", "b"))).isTrue();
         assertThat(one.outputs.get(OUT)).containsExactly("1 k=a", "2 k=b");
     }
 }

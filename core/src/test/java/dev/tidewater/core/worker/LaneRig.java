@@ -4,9 +4,9 @@ import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.core.bin.AgendaBudget;
 import dev.tidewater.core.bin.Bin;
-import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bin.MapCells;
 import dev.tidewater.core.bin.Output;
+import dev.tidewater.core.input.LaneInput;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.MemoryLog;
@@ -95,7 +95,7 @@ public final class LaneRig {
     /// Another one, at the lane's start.
     public Cursor newCursor() {
         Checkpoint start = new Checkpoint(CheckpointId.ORIGIN, 0, 0, List.of(), List.of());
-        return new Cursor(context, LANE, newRunner(), (_, _) -> {}, start);
+        return new Cursor(context, LANE, newInput(), (_, _) -> {}, start);
     }
 
     public void append(long timeMs, byte[] key) {
@@ -124,7 +124,7 @@ public final class LaneRig {
     /// A warm cursor with one bin, for which output waits.
     Cursor replayFrom(long offset, long timeMs, int bin, BooleanSupplier isCold, Consumer<Output> observer) {
         Checkpoint start = new Checkpoint(CheckpointId.ORIGIN, offset, timeMs, List.of(), List.of());
-        Cursor replay = new Cursor(context, LANE, newRunner(), (_, _) -> {}, start);
+        Cursor replay = new Cursor(context, LANE, newInput(), (_, _) -> {}, start);
         Holding holding = hold(bin, isCold, observer);
         cursor.remove(holding);
         replay.add(holding);
@@ -133,10 +133,10 @@ public final class LaneRig {
         return replay;
     }
 
-    BinRunner newRunner() {
-        BinRunner runner = new BinRunner(layout, LANE, context.signer());
-        runner.setRewinds(rewinds);
-        return runner;
+    LaneInput newInput() {
+        LaneInput input = new LaneInput(layout, LANE, context.signer());
+        input.setRewinds(rewinds);
+        return input;
     }
 
     /// Answers every call by the name of its method.

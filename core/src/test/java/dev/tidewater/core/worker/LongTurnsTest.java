@@ -25,7 +25,7 @@ class LongTurnsTest {
     @CsvSource({"10, false", "4000, false", "60000, true"})
     void aLaneThatHasCaughtUpBearsThemOnlyIfItsLastEventIsOld(long ageMs, boolean bears) {
         LaneRig rig = new LaneRig(new Echo("echo"), 1);
-        Cursors cursors = new Cursors(rig.context, rig.outlet, rig.newRunner());
+        Cursors cursors = new Cursors(rig.context, rig.outlet, rig.newInput());
         cursors.add(rig.cursor);
         rig.hold(0, () -> false, _ -> {}).start(new Ownership(1, new Cut(0, List.of(0L, 0L, 0L), List.of(0, 0, 0))));
         rig.append(1, new byte[1]);

@@ -37,7 +37,7 @@ class SharedReplayTest {
     }
 
     private final LaneRig rig = new LaneRig(new Reading(), BINS);
-    private final Cursors cursors = new Cursors(rig.context, rig.outlet, rig.newRunner());
+    private final Cursors cursors = new Cursors(rig.context, rig.outlet, rig.newInput());
 
     SharedReplayTest() {
         IntStream.range(0, RECORDS).forEach(offset -> rig.append(offset + 1, ("key" + offset).getBytes(UTF_8)));

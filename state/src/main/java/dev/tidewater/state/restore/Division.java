@@ -1,6 +1,5 @@
 package dev.tidewater.state.restore;
 
-import dev.tidewater.core.bin.BinAssembler;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration.FirstState;
@@ -10,6 +9,7 @@ import dev.tidewater.core.savepoint.Item;
 import dev.tidewater.core.savepoint.SavedStage;
 import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.translation.BinAssembler;
 import dev.tidewater.state.format.Manifest;
 import dev.tidewater.state.format.Sizes;
 import dev.tidewater.state.format.StoreFile;

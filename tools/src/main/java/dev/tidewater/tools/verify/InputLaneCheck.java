@@ -2,12 +2,11 @@ package dev.tidewater.tools.verify;
 
 import dev.tidewater.api.Partitioning;
 import dev.tidewater.api.graph.Graph;
-import dev.tidewater.core.bin.FormerRecords;
 import dev.tidewater.core.bridge.Copies;
 import dev.tidewater.core.bridge.FerryFence;
 import dev.tidewater.core.bridge.Leftovers;
+import dev.tidewater.core.input.FormerRecords;
 import dev.tidewater.core.ledger.Announcements;
-import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Formats;
@@ -282,7 +281,7 @@ final class InputLaneCheck {
                 .stage(origin.lane().stage())
                 .partition(origin.lane().index());
         boolean isExcused = !origin.isRejectedIfLate()
-                && Copies.isExcused(scope.layout().spec(), from, Rewinds.plainOffset(origin.offset()), origin.timeMs());
+                && Copies.isExcused(scope.layout().spec(), from, Origin.plainOffset(origin.offset()), origin.timeMs());
         if (!isExcused && !bridged.allows(origin, timeMs, copy.timestamp())) {
             hasLateCopy = true;
             scope.verdict().add(ForwardCheck.mistimed(from, origin.offset(), origin.timeMs(), timeMs, copy));

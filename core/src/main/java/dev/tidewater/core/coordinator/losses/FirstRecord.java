@@ -3,7 +3,6 @@ package dev.tidewater.core.coordinator.losses;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.core.ledger.Kept;
-import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.LogReader;
@@ -36,7 +35,7 @@ final class FirstRecord {
                     record.offset(),
                     record.timestampMs(),
                     RecordPrint.of(record, origin != null),
-                    origin == null ? -1 : Rewinds.plainOffset(origin.offset()));
+                    origin == null ? -1 : Origin.plainOffset(origin.offset()));
         }
 
         boolean mayBeCopyOf(Found original, boolean hasOtherKey) {
@@ -110,7 +109,7 @@ final class FirstRecord {
             case CopyFrom(int partition, long offset, int rollback) ->
                 origin != null
                         && origin.lane().index() == partition
-                        && Rewinds.plainOffset(origin.offset()) >= offset
+                        && Origin.plainOffset(origin.offset()) >= offset
                         && RollbackHeader.of(record) >= rollback;
         };
     }

@@ -3,7 +3,6 @@ package dev.tidewater.core.worker.checkpoint;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.graph.Graph;
-import dev.tidewater.core.bin.ItemTranslator;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Saving;
@@ -15,6 +14,7 @@ import dev.tidewater.core.savepoint.Exporter;
 import dev.tidewater.core.savepoint.SaveOrder;
 import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.core.state.DamagedCheckpointException;
+import dev.tidewater.core.translation.ItemTranslator;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.cursor.Cursor;
 import dev.tidewater.core.worker.cursor.Cursors;

@@ -2,7 +2,7 @@ package dev.tidewater.core.worker.checkpoint;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.input.LaneInput;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Saving;
@@ -45,7 +45,7 @@ public final class Saver {
     private final WriterContext context;
     private final LaneId lane;
     private final LaneLedger ledger;
-    private final BinRunner runner;
+    private final LaneInput input;
     private final Cursors cursors;
     private final Outlet outlet;
     private final Checkpointer checkpointer;
@@ -61,7 +61,7 @@ public final class Saver {
             WriterContext context,
             LaneId lane,
             LaneLedger ledger,
-            BinRunner runner,
+            LaneInput input,
             Cursors cursors,
             Outlet outlet,
             Checkpointer checkpointer,
@@ -69,7 +69,7 @@ public final class Saver {
         this.context = context;
         this.lane = lane;
         this.ledger = ledger;
-        this.runner = runner;
+        this.input = input;
         this.cursors = cursors;
         this.outlet = outlet;
         this.checkpointer = checkpointer;
@@ -82,10 +82,10 @@ public final class Saver {
     public void heedOrder() {
         Saving saving = ledger.saving();
         SaveOrder order = saving == null ? null : saving.order();
-        if (Objects.equals(order, runner.saveOrder())) {
+        if (Objects.equals(order, input.saveOrder())) {
             return;
         }
-        runner.setSaveOrder(order);
+        input.setSaveOrder(order);
         capturedBeforeOrderMs = checkpointer.capturedMs();
         for (Holding holding : loaded()) {
             requireNonNull(holding.copy()).dropSnapshot();
@@ -227,10 +227,10 @@ public final class Saver {
 
     /// The time that a cursor's bins wait for to be cut, as if it were a timer's, or [Long#MAX_VALUE].
     public long awaitedMs(Cursor cursor) {
-        if (runner.saveOrder() == null || cursor.hasCut()) {
+        if (input.saveOrder() == null || cursor.hasCut()) {
             return Long.MAX_VALUE;
         }
-        return runner.cutMs() - (context.layout().stage(lane.stage()).kind() == Stage.Kind.EXCHANGE ? 1 : 0);
+        return input.cutMs() - (context.layout().stage(lane.stage()).kind() == Stage.Kind.EXCHANGE ? 1 : 0);
     }
 
     public boolean isIdle() {

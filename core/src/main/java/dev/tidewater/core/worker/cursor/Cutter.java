@@ -2,7 +2,7 @@ package dev.tidewater.core.worker.cursor;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.input.LaneInput;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.savepoint.LanePlace;
@@ -22,7 +22,7 @@ final class Cutter {
     private static final StateBackend.Snapshot PAUSED = () -> {};
 
     private final StateBackend state;
-    private final BinRunner runner;
+    private final LaneInput input;
     private final Upgrades upgrades;
     private final CursorMembers members;
     private final Timetable timetable;
@@ -34,9 +34,9 @@ final class Cutter {
     private @Nullable SaveOrder done;
     private @Nullable LanePlace place;
 
-    Cutter(StateBackend state, BinRunner runner, Upgrades upgrades, CursorMembers members, Timetable timetable) {
+    Cutter(StateBackend state, LaneInput input, Upgrades upgrades, CursorMembers members, Timetable timetable) {
         this.state = state;
-        this.runner = runner;
+        this.input = input;
         this.upgrades = upgrades;
         this.members = members;
         this.timetable = timetable;
@@ -47,7 +47,7 @@ final class Cutter {
     /// @param before the lane's before the record, as is `distrustsStamps`
     /// @param toMs the time that the record takes the lane to
     boolean admits(long offset, SourceOrder before, boolean distrustsStamps, long toMs) {
-        SaveOrder order = requireNonNull(runner.saveOrder());
+        SaveOrder order = requireNonNull(input.saveOrder());
         if (hasPassed()) {
             return !order.stops();
         }
@@ -108,16 +108,16 @@ final class Cutter {
 
     /// Whether anything of the savepoint's time has become due.
     boolean hasPassed() {
-        return timetable.untouchedMs() > runner.cutMs();
+        return timetable.untouchedMs() > input.cutMs();
     }
 
     /// Whether a bin that has no snapshot will get none.
     boolean isOver() {
-        return hasPassed() || (done != null && done.equals(runner.saveOrder()));
+        return hasPassed() || (done != null && done.equals(input.saveOrder()));
     }
 
     boolean hasStopped() {
-        return done != null && done.stops() && done.equals(runner.saveOrder()) && !hasPassed();
+        return done != null && done.stops() && done.equals(input.saveOrder()) && !hasPassed();
     }
 
     /// Where its bins' snapshots were taken.
@@ -128,7 +128,7 @@ final class Cutter {
     /// Takes in what a cursor at the same place knows, whose bins may have yet to be cut.
     void absorb(Cutter other) {
         done = null;
-        if (other.reached != null && other.reached.equals(runner.saveOrder())) {
+        if (other.reached != null && other.reached.equals(input.saveOrder())) {
             place = other.reached.equals(reached) && place != null ? place : other.place;
             reached = other.reached;
             resumeOffset = other.resumeOffset;

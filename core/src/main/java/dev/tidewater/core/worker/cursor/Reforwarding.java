@@ -3,8 +3,9 @@ package dev.tidewater.core.worker.cursor;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.bin.Bin;
-import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bridge.LaneReaders;
+import dev.tidewater.core.input.InputRecord;
+import dev.tidewater.core.input.LaneInput;
 import dev.tidewater.core.ledger.Announcements;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.log.LogReader;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 /// and its next checkpoint ends the duty.
 final class Reforwarding implements AutoCloseable {
     private final WriterContext context;
-    private final LaneId lane;
-    private final BinRunner runner;
+
+    private final LaneInput input;
     private final Checkpoint start;
     private final Quantum quantum;
     private final Upgrades upgrades;
@@ -34,21 +35,22 @@ final class Reforwarding implements AutoCloseable {
 
     private final Stamps stamps;
     private final LogReader records;
+    private final InputRecord inHand;
     private long largestMs;
 
-    Reforwarding(WriterContext context, LaneId lane, BinRunner runner, Upgrades later, Checkpoint start) {
+    Reforwarding(WriterContext context, LaneId lane, LaneInput input, Upgrades later, Checkpoint start) {
         Checkpoint from = requireNonNull(start.forwardsFrom());
         this.context = context;
-        this.lane = lane;
-        this.runner = runner;
+        this.inHand = input.newRecord();
+        this.input = input;
         this.later = later;
         this.start = start;
         this.quantum = context.scheduler().quantum();
-        this.upgrades = new Upgrades(context, runner, from.versions());
-        this.announcements = new Announcements(runner.rewinds());
-        this.stamps = new Stamps(context, lane, runner, quantum, from.distrustsStamps());
+        this.upgrades = new Upgrades(context, input, from.versions());
+        this.announcements = new Announcements(input.rewinds());
+        this.stamps = new Stamps(context, lane, input, quantum, from.distrustsStamps());
         this.records = LaneReaders.open(
-                context.log(), context.layout(), context.signer(), lane, runner.rewinds(), from.offset(), null);
+                context.log(), context.layout(), context.signer(), lane, input.rewinds(), from.offset(), null);
         this.largestMs = from.latestMs();
     }
 
@@ -67,21 +69,21 @@ final class Reforwarding implements AutoCloseable {
         if (record == null || stamps.passes(record, largestMs, context.presentMs())) {
             return record;
         }
-        return stamps.dated(record, largestMs, runner.rulesAt(largestMs));
+        return stamps.dated(record, largestMs, input.runner.rulesAt(largestMs));
     }
 
     private boolean forward(Bin bin, LogRecord record) {
         for (JobVersion lost; (lost = announcements.pollBefore(record.offset())) != null; ) {
-            upgrades.add(runner.timed(lost.notBefore(largestMs + 1), largestMs));
+            upgrades.add(input.runner.timed(lost.notBefore(largestMs + 1), largestMs));
         }
-        Control control = Control.isIn(record) ? Control.read(record.value(), context.signer(), lane) : null;
+        Control control = input.classify(record, inHand).control();
         largestMs = Math.max(
                 largestMs, control instanceof Control.Frontier(long passedMs) ? passedMs - 1 : record.timestampMs());
         if (control == null) {
-            return hasCode() && runner.forwardAgain(bin, record, largestMs, start);
+            return hasCode() && input.forwarder.forwardAgain(bin, inHand, largestMs, start);
         }
         if (control instanceof Control.Upgrade(JobVersion version)) {
-            upgrades.add(runner.timed(version.notBefore(largestMs + 1), largestMs));
+            upgrades.add(input.runner.timed(version.notBefore(largestMs + 1), largestMs));
         }
         stamps.onApplied(control, record);
         return true;

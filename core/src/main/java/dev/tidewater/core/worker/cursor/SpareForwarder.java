@@ -1,6 +1,6 @@
 package dev.tidewater.core.worker.cursor;
 
-import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.input.LaneInput;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.message.ForwardedPlace;
 import dev.tidewater.core.model.LaneId;
@@ -19,7 +19,7 @@ public final class SpareForwarder implements AutoCloseable {
     private final WriterContext context;
     private final LaneId lane;
     private final LaneLedger ledger;
-    private final BinRunner runner;
+    private final LaneInput input;
     private final Outlet outlet;
     private final DoubtedSinks doubted;
 
@@ -32,13 +32,13 @@ public final class SpareForwarder implements AutoCloseable {
             WriterContext context,
             LaneId lane,
             LaneLedger ledger,
-            BinRunner runner,
+            LaneInput input,
             Outlet outlet,
             DoubtedSinks doubted) {
         this.context = context;
         this.lane = lane;
         this.ledger = ledger;
-        this.runner = runner;
+        this.input = input;
         this.outlet = outlet;
         this.doubted = doubted;
     }
@@ -57,13 +57,10 @@ public final class SpareForwarder implements AutoCloseable {
             close();
             rollback = ledger.rewinds().rollbackNumber();
         }
-        if (cursor == null
-                && start != null
-                && start.rollback() == rollback
-                && !runner.splice().isSilent()) {
-            runner.setRewinds(ledger.rewinds());
+        if (cursor == null && start != null && start.rollback() == rollback && !input.splice.isSilent()) {
+            input.setRewinds(ledger.rewinds());
             doubted.heed(ledger);
-            cursor = new Cursor(context, lane, runner, (_, _) -> {}, start.place());
+            cursor = new Cursor(context, lane, input, (_, _) -> {}, start.place());
             cursor.forwardTo(copy -> outlet.sendNow(Stage.HOUSEKEEPING_BIN, 0, copy));
         }
         Cursor reading = cursor;

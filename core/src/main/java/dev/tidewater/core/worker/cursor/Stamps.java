@@ -1,7 +1,7 @@
 package dev.tidewater.core.worker.cursor;
 
 import dev.tidewater.api.graph.Rules;
-import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.input.LaneInput;
 import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.log.AgreedClock;
@@ -80,14 +80,14 @@ final class Stamps implements AutoCloseable {
     private long askedBefore = Offsets.BEFORE_ALL;
     private long askedMs = Long.MIN_VALUE / 2;
 
-    Stamps(WriterContext context, LaneId lane, BinRunner runner, Quantum quantum, boolean areDistrusted) {
+    Stamps(WriterContext context, LaneId lane, LaneInput input, Quantum quantum, boolean areDistrusted) {
         this.context = context;
         this.lane = lane;
-        this.rewinds = runner.rewinds();
+        this.rewinds = input.rewinds();
         this.areDistrusted = areDistrusted;
         this.partition = context.layout().stage(lane.stage()).partition(lane.index());
         this.forSettlers = new ReadAhead(context.log(), partition, Log.Isolation.REPLICATED, quantum);
-        this.known = new KnownSearches(runner.searches(), rewinds.rollbackNumber(), context.log(), partition, quantum);
+        this.known = new KnownSearches(input.searches(), rewinds.rollbackNumber(), context.log(), partition, quantum);
         this.forSoundStamps = new RuledRecords(context.log(), partition, quantum);
         this.forCeilings = new RuledRecords(context.log(), partition, quantum);
         this.forLaterStamps = new RuledRecords(context.log(), partition, quantum);

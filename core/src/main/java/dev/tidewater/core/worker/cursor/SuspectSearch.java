@@ -2,13 +2,13 @@ package dev.tidewater.core.worker.cursor;
 
 import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.input.InputRecord;
+import dev.tidewater.core.input.LaneInput;
 import dev.tidewater.core.log.LogReader;
-import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.worker.holding.Holding;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /// Looks for more suspects while a cursor waits at a new one, so that their decisions share one trip to the ledger.
 ///
@@ -17,46 +17,46 @@ import org.jspecify.annotations.Nullable;
 final class SuspectSearch {
     private static final int ENTRIES_PER_BIN = 256;
 
-    private final BinRunner runner;
+    private final LaneInput input;
     private final CursorMembers members;
     private final Set<Integer> keys = new HashSet<>();
     /// The lane's time where it stands, or [Long#MAX_VALUE] once it cannot tell what runs the next event.
     private long timeMs;
 
-    private SuspectSearch(BinRunner runner, CursorMembers members, long timeMs) {
-        this.runner = runner;
+    private SuspectSearch(LaneInput input, CursorMembers members, long timeMs) {
+        this.input = input;
         this.members = members;
         this.timeMs = timeMs;
     }
 
     /// Goes through the events that the reader has fetched.
     static void inEvents(
-            BinRunner runner,
+            LaneInput input,
             CursorMembers members,
-            Upgrades upgrades,
-            @Nullable Stamps stamps,
+            Foresight foresight,
             LogReader records,
             long laneMs,
             BooleanSupplier hasTime) {
-        if (runner.suspects().callForSearch()) {
-            SuspectSearch search = new SuspectSearch(runner, members, laneMs);
-            records.preview(Lookahead.MAX_RECORDS, record -> search.pass(record, upgrades, stamps, hasTime));
-            runner.suspects().endSearch();
+        if (input.runner.suspects().callForSearch()) {
+            SuspectSearch search = new SuspectSearch(input, members, laneMs);
+            records.preview(
+                    Lookahead.MAX_RECORDS, record -> search.pass(foresight.classify(record), foresight, hasTime));
+            input.runner.suspects().endSearch();
         }
     }
 
-    private void pass(LogRecord record, Upgrades upgrades, @Nullable Stamps stamps, BooleanSupplier hasTime) {
-        timeMs = Detour.timeAt(record, timeMs, upgrades, stamps, runner);
-        Holding holding = members.get(runner.binOf(record));
-        if (timeMs == Long.MAX_VALUE || holding == null || Detour.hasApplied(holding, record)) {
+    private void pass(InputRecord record, Foresight foresight, BooleanSupplier hasTime) {
+        timeMs = foresight.timeAt(record, timeMs);
+        Holding holding = members.get(record.bin());
+        if (timeMs == Long.MAX_VALUE || holding == null || Detour.hasApplied(holding, record.offset())) {
             return;
         }
         Bin bin = CursorMembers.binOf(holding);
         if (keys.add(record.keyHash())
                 && bin.nextDueMs() > timeMs
-                && runner.suspects().hasRoom()
+                && input.runner.suspects().hasRoom()
                 && hasTime.getAsBoolean()) {
-            runner.tryEvent(bin, record, timeMs);
+            input.intake.tryEvent(bin, record, timeMs);
         }
     }
 

@@ -1,7 +1,7 @@
 package dev.tidewater.core.worker.cursor;
 
 import dev.tidewater.api.graph.Graph;
-import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.input.LaneInput;
 import dev.tidewater.core.ledger.Announcements;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.worker.context.WriterContext;
@@ -14,7 +14,7 @@ final class Upgrades {
     final Announcements announcements;
 
     private final WriterContext context;
-    private final BinRunner runner;
+    private final LaneInput input;
     /// Numbers and times both ascend.
     private final List<JobVersion> versions;
     /// The first version that the runner lacks. The lane's time must not reach it.
@@ -24,10 +24,10 @@ final class Upgrades {
     private int knownToExchanges = JobVersion.FIRST;
     private int oldestNeeded = JobVersion.FIRST;
 
-    Upgrades(WriterContext context, BinRunner runner, List<JobVersion> known) {
+    Upgrades(WriterContext context, LaneInput input, List<JobVersion> known) {
         this.context = context;
-        this.runner = runner;
-        this.announcements = new Announcements(runner.rewinds());
+        this.input = input;
+        this.announcements = new Announcements(input.rewinds());
         this.versions = new ArrayList<>(known);
         load();
     }
@@ -60,11 +60,11 @@ final class Upgrades {
         missing = null;
         isWaiting = false;
         for (JobVersion version : versions) {
-            if (version.number() >= oldestNeeded && !runner.hasVersion(version.number())) {
+            if (version.number() >= oldestNeeded && !input.runner.hasVersion(version.number())) {
                 Graph graph = context.versions().find(version);
                 // A writer that lacks the version's sinks or stages is about to read that in its ledger.
                 if (graph != null && context.layout().graph().wiring().covers(graph)) {
-                    runner.addVersion(version, context.layout().of(version, graph), graph);
+                    input.runner.addVersion(version, context.layout().of(version, graph), graph);
                 } else if (missing == null) {
                     missing = version;
                 }

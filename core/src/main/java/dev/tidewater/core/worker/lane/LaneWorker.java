@@ -3,6 +3,7 @@ package dev.tidewater.core.worker.lane;
 import dev.tidewater.api.guard.Hang;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bridge.SizeLimit;
+import dev.tidewater.core.input.LaneInput;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerReader;
@@ -71,6 +72,7 @@ public final class LaneWorker implements AutoCloseable {
     public final Stage stage;
     public final Outlet outlet;
     public final Cursors cursors;
+    public final LaneInput input;
     public final BinRunner runner;
     public final EvictionCheck confirmation;
     private final DoubtedSinks doubted;
@@ -108,24 +110,25 @@ public final class LaneWorker implements AutoCloseable {
         this.context = context;
         this.id = id;
         this.stage = context.layout().stage(id.stage());
-        this.runner = new BinRunner(context.layout(), id, context.signer());
+        this.input = new LaneInput(context.layout(), id, context.signer());
+        this.runner = input.runner;
         this.outlet = new Outlet(context.log(), context.layout(), id, runner::isTimed);
         this.doubted = new DoubtedSinks(context.log(), context.layout(), id, outlet);
-        this.cursors = new Cursors(context, outlet, runner);
+        this.cursors = new Cursors(context, outlet, input);
         this.ledgerReader = new LedgerReader(context.log(), context.layout(), id);
         ledgerReader.passSummaries();
         this.ledger = ledgerReader.ledger();
         this.controls = new ControlAppender(context, id);
-        runner.setSearches(new LedgerSearches(ledger, controls));
+        input.setSearches(new LedgerSearches(ledger, controls));
         this.confirmation = new EvictionCheck(context.log(), context.layout().ledger(id));
         this.loader = new BinLoader(context, id, ledger, this::newCursor);
         this.holdings = new LaneHoldings(context, id, outlet, loader);
         this.tenures = new Tenures(context, id, ledger, outlet, controls, loader, holdings);
         this.rejecter = new Rejecter(context, id, ledger, runner, holdings, cursors, loader, controls);
-        this.spare = new SpareForwarder(context, id, ledger, runner, outlet, doubted);
+        this.spare = new SpareForwarder(context, id, ledger, input, outlet, doubted);
         this.marker = new Marker(context, id, ledger, cursors, outlet, controls, holdings.changes);
         this.checkpointer = new Checkpointer(context, id, ledger, cursors, outlet, marker, holdings.changes);
-        this.saver = new Saver(context, id, ledger, runner, cursors, outlet, checkpointer, loader);
+        this.saver = new Saver(context, id, ledger, input, cursors, outlet, checkpointer, loader);
         this.exports = new Exports(context, id, ledger, cursors, exporter);
         this.combiner = new Combiner(context, id, ledger, runner, cursors, holdings.all(), outlet);
         outlet.intercept(combiner);
@@ -140,25 +143,25 @@ public final class LaneWorker implements AutoCloseable {
     }
 
     private Cursor newCursor(Checkpoint start) {
-        runner.setRewinds(ledger.rewinds());
+        input.setRewinds(ledger.rewinds());
         doubted.heed(ledger);
-        Cursor cursor = new Cursor(context, id, runner, this::onHandoff, start);
+        Cursor cursor = new Cursor(context, id, input, this::onHandoff, start);
         cursors.add(cursor);
         return cursor;
     }
 
     /// One before the splice is a former layout's.
     private void onHandoff(Cursor cursor, Control.Handoff handoff) {
-        if (!runner.splice().isBefore(cursor.position())) {
+        if (!input.splice.isBefore(cursor.position())) {
             tenures.onHandoff(cursor, handoff);
         }
     }
 
     private void heedTakeover() {
         Takeover agreed = ledger.takeover();
-        if (agreed != null && runner.splice().isSilent()) {
+        if (agreed != null && input.splice.isSilent()) {
             onTakeover.accept(agreed);
-            runner.splice().heed(agreed);
+            input.splice.heed(agreed);
         }
     }
 
@@ -188,7 +191,7 @@ public final class LaneWorker implements AutoCloseable {
         boolean worked =
                 bridge != null && !ledger.awaitsTakeover() && bridge.doWork(holding(Stage.HOUSEKEEPING_BIN), nowMs);
         tenures.advanceHandoffs(nowMs);
-        runner.trim();
+        input.trim();
         worked |= rejecter.advance(nowMs);
         controls.record(saver.advance(nowMs));
         if (saver.isIdle()) {
@@ -254,8 +257,8 @@ public final class LaneWorker implements AutoCloseable {
         if (spares != null) {
             found.add(spares);
         }
-        found.removeIf(cursor ->
-                !cursor.order().waits() && !runner.strays().areRejectedAt(cursor.position(), cursor.timeMs()));
+        found.removeIf(
+                cursor -> !cursor.order().waits() && !input.strays.areRejectedAt(cursor.position(), cursor.timeMs()));
         return found;
     }
 
@@ -309,7 +312,7 @@ public final class LaneWorker implements AutoCloseable {
 
     /// See [BinRunner#readTables].
     public void readTables(TableCache tables) {
-        runner.readTables(tables);
+        runner.readTables(tables::at);
     }
 
     /// See [CoordinatorMessage.Directions#upgrades].

@@ -45,7 +45,7 @@ final class Findings {
                     timeMs,
                     suspect.id,
                     suspect.keyId,
-                    suspect.name(context.layout()),
+                    SuspectRecords.nameOf(suspect, context.layout()),
                     HungCall.NO_HANG,
                     symptom);
             append(new LedgerRecord.Failing(generation, suspect.id, call));

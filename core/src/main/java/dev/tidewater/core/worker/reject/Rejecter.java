@@ -124,12 +124,12 @@ public final class Rejecter implements AutoCloseable {
     }
 
     private void heedHangs() {
-        suspects.heed(ledger.stuck());
+        SuspectRecords.heed(suspects, ledger.stuck());
     }
 
     /// The record of a hang, if that is in this lane. Another thread calls it.
     public LedgerRecord.@Nullable Hung recordOf(Hang hang) {
-        HungCall call = suspects.describe(hang, context.writer(), context.presentMs(), context.layout());
+        HungCall call = SuspectRecords.describe(suspects, hang, context);
         return call == null ? null : new LedgerRecord.Hung(call);
     }
 
@@ -158,7 +158,7 @@ public final class Rejecter implements AutoCloseable {
 
     /// A copy that may have got through the input is loaded again.
     private void onRejected(Rejection rejection) {
-        Suspect suspect = suspects.reject(rejection);
+        Suspect suspect = SuspectRecords.reject(suspects, rejection);
         Holding holding = holdings.get(rejection.bin());
         Holding.Copy copy = holding == null ? null : holding.copy();
         if (holding == null || copy == null) {
@@ -271,7 +271,7 @@ public final class Rejecter implements AutoCloseable {
                 findings.report(stuck, Phase.PARKED, ownership.generation);
             }
         } else if (nowMs - open.openedMs >= FIRST_RETRY_MS) { // The thread's other bins catch up first.
-            suspect.allow(stuck);
+            suspect.allow(stuck.attempt(), stuck.limitMs());
         }
         return true;
     }
@@ -326,7 +326,7 @@ public final class Rejecter implements AutoCloseable {
     /// Whether a later input of its key is rejected, or is about to be. That one might succeed without this one.
     private boolean isCountedOn(Suspect suspect, Holding.Copy copy) {
         Rejection last = ledger.rejections().lastOfKey(suspect.keyId);
-        return (last != null && suspects.isBefore(suspect, last, copy.bin))
+        return (last != null && SuspectRecords.isBefore(suspects, suspect, last, copy.bin))
                 || cases.entrySet().stream()
                         .anyMatch(other -> other.getKey().keyId == suspect.keyId
                                 && other.getValue().proposedIn != NO_GENERATION
@@ -335,7 +335,7 @@ public final class Rejecter implements AutoCloseable {
     }
 
     private void propose(Suspect suspect, Case open, String stack, int generation, long nowMs) {
-        HungCall.Name name = suspect.name(context.layout());
+        HungCall.Name name = SuspectRecords.nameOf(suspect, context.layout());
         Rejection rejection = new Rejection(
                 suspect.bin,
                 suspect.id,

@@ -52,7 +52,7 @@ public final class LossWitness {
 
     /// Halts a lane whose source has gained partitions, unless it is to stop anyway. The leader sees those by itself.
     public void countPartitions(LaneWorker lane) {
-        SaveOrder order = lane.runner.saveOrder();
+        SaveOrder order = lane.input.saveOrder();
         if (first != null
                 && lane.isInformed()
                 && (order == null || !order.stops())

@@ -1,10 +1,11 @@
-package dev.tidewater.core.bin;
+package dev.tidewater.core.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Headers;
+import dev.tidewater.core.bin.OneBin;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.KeyHash;

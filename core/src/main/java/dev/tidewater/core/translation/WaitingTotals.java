@@ -1,4 +1,4 @@
-package dev.tidewater.core.bin;
+package dev.tidewater.core.translation;
 
 import static java.util.Objects.requireNonNull;
 

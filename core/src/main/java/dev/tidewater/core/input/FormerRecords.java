@@ -1,4 +1,4 @@
-package dev.tidewater.core.bin;
+package dev.tidewater.core.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

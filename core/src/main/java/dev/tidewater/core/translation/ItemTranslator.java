@@ -1,4 +1,4 @@
-package dev.tidewater.core.bin;
+package dev.tidewater.core.translation;
 
 import static java.util.Objects.requireNonNull;
 
@@ -6,6 +6,11 @@ import dev.tidewater.api.State;
 import dev.tidewater.api.graph.FixedWindows;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.core.bin.Agenda;
+import dev.tidewater.core.bin.CellNames;
+import dev.tidewater.core.bin.Entries;
+import dev.tidewater.core.bin.StoredBin;
+import dev.tidewater.core.bin.WindowTables;
 import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Layout;
@@ -97,7 +102,7 @@ public final class ItemTranslator implements Exporter.Translator {
     public void readCell(Slice name, Slice value, Item.Sink sink) throws IOException {
         int number = in.reset(name).getInt();
         Owner owner = owners.get(number);
-        if (number == Effects.AGENDA_STATE) {
+        if (number == CellNames.AGENDA_STATE) {
             checked(sink, out -> Agenda.readEntries(in.reset(value), (timeMs, entry) -> readEntry(timeMs, entry, out)));
         } else if (owner != null && owner.isWindow()) {
             in.getSized(key);
@@ -175,7 +180,7 @@ public final class ItemTranslator implements Exporter.Translator {
         if (resizes || offset >= LOST) {
             return offset;
         }
-        return Rewinds.isLost(reuse, original.lane().index(), offset) ? LOST + offset : Rewinds.plainOffset(offset);
+        return Rewinds.isLost(reuse, original.lane().index(), offset) ? LOST + offset : Origin.plainOffset(offset);
     }
 
     /// Lets code that cannot throw [IOException] feed a sink.

@@ -1,8 +1,13 @@
-package dev.tidewater.core.bin;
+package dev.tidewater.core.translation;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.graph.FixedWindows;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.core.bin.Agenda;
+import dev.tidewater.core.bin.CellNames;
+import dev.tidewater.core.bin.Entries;
+import dev.tidewater.core.bin.StoredBin;
+import dev.tidewater.core.bin.WindowTable;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.KeyHash;
@@ -167,7 +172,7 @@ public final class BinAssembler {
             if (state == null) {
                 throw homeless("values of " + value.operator() + "/" + value.state());
             }
-            StepCells.writeName(scratch, state, value.key());
+            CellNames.write(scratch, state, value.key());
             value.entry().copyTo(scratch);
             cells.put(bin, new Slice().set(scratch), value.value());
         }

@@ -1,7 +1,8 @@
-package dev.tidewater.core.bin;
+package dev.tidewater.core.input;
 
 import dev.tidewater.api.Partitioning;
 import dev.tidewater.api.graph.Rules;
+import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.model.Arrivals;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class Strays {
     private final LaneId lane;
     private final Stage stage;
-    private final Programs programs;
+    private final BinRunner runner;
     private final boolean arePossible;
     private final Splice splice;
     private final @Nullable Resizing resizing;
@@ -24,12 +25,12 @@ public final class Strays {
     private long forwardedMs;
     private long rejectedMs;
 
-    Strays(Layout layout, LaneId lane, Programs programs, Splice splice) {
+    Strays(Layout layout, LaneId lane, BinRunner runner, Splice splice) {
         this.splice = splice;
         this.resizing = layout.resizingOf(layout.stage(lane.stage()));
         this.lane = lane;
         this.stage = layout.stage(lane.stage());
-        this.programs = programs;
+        this.runner = runner;
         this.arePossible = layout.mayHaveStrays(stage);
     }
 
@@ -57,7 +58,7 @@ public final class Strays {
         }
         return (arePossible && lanes == 1)
                 ? partitioning == Partitioning.JAVA
-                : programs.hasWithin(partitioning, fromMs, toMs);
+                : runner.declaresWithin(partitioning, fromMs, toMs);
     }
 
     /// Whether the lane has relied on [Partitioning#JAVA] and not waited for a copy, which therefore cannot
@@ -72,9 +73,20 @@ public final class Strays {
                         && areRejectedAt(Splice.SHIFT, copy.timeMs()));
     }
 
+    /// Whether a record other than a control record is misplaced, or the copy of one that was, from the fourth rules
+    /// on.
+    boolean areShownBy(InputRecord record, long stampMs) {
+        if (!arePossible || record.key().length() <= 0) {
+            return false;
+        }
+        return record.isAtHome
+                ? record.origin != null && record.origin.timeMs() != 0
+                : runner.rulesAt(stampMs) >= Rules.FOURTH;
+    }
+
     /// Whether a step of time leaves the rules under which their copies had no time of their own.
     public boolean beginToBeDated(long fromMs, long toMs) {
-        return arePossible && programs.rulesAt(fromMs) < Rules.FOURTH && programs.rulesAt(toMs) >= Rules.FOURTH;
+        return arePossible && runner.rulesAt(fromMs) < Rules.FOURTH && runner.rulesAt(toMs) >= Rules.FOURTH;
     }
 
     void onPlaced(long stampMs) {

@@ -1,9 +1,11 @@
-package dev.tidewater.core.bin;
+package dev.tidewater.core.translation;
 
 import dev.tidewater.api.graph.Combination;
 import dev.tidewater.api.graph.Leap;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.graph.OwnTimers;
+import dev.tidewater.core.bin.Cover;
+import dev.tidewater.core.bin.Entries;
 import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.LaneId;
