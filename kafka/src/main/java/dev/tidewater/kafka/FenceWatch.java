@@ -79,6 +79,7 @@ final class FenceWatch {
             if (!fences.isEmpty() && start.isDone()) {
                 if (reader == null) {
                     reader = fetcher.open(route, start.join(), Isolation.REPLICATED, this::onMarker);
+                    reader.setBacklog(true); // The marker may lie behind all that a closing has appended.
                 }
                 fences.values().stream().filter(Fence::takeIfDue).forEach(due::add);
             }

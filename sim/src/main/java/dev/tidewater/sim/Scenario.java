@@ -80,6 +80,17 @@ public record Scenario(
                 .map(slow -> new Scenario(seed, setup, workload, slow, operated, durationNs));
     }
 
+    /// For [Simulation#amongSlowTrios]: owners change often, and in most runs some inputs fail on one copy only.
+    static Scenario drawForOpenSenders(long seed) {
+        Scenario any = seed % 3 == 0 ? drawForTotals(seed) : drawPlain(seed);
+        List<Fault> faults = Stream.concat(
+                        Stream.of(Fault.CRASH, Fault.PAUSE, Fault.ZOMBIE),
+                        any.faults.stream().filter(Scenario::isUsual).limit(2))
+                .toList();
+        Scenario faulty = new Scenario(seed, any.setup, any.workload, faults, true, any.durationNs);
+        return seed % 4 == 0 || any.faults.isEmpty() ? faulty : PoisonedScenario.of(faulty);
+    }
+
     private static boolean isUsual(Fault fault) {
         return !RARE.contains(fault) && !Sleeps.KINDS.contains(fault);
     }

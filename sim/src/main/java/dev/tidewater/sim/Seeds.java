@@ -16,6 +16,9 @@ public final class Seeds {
     private static final String USAGE =
             "usage: sim/run SEED | sim/run FIRST_SEED COUNT [THREADS [MOST_FAILURES [STEP]]]";
 
+    /// From here to the first [WholeRun], each seed is a run among brokers with queues and slow spells.
+    public static final long FIRST_WITH_TRIOS = 500_000_000;
+
     /// A seed that failed.
     public record Failure(long seed, Throwable cause) {
         @Override
@@ -67,6 +70,10 @@ public final class Seeds {
         if (seed >= WholeRun.FIRST_SEED) {
             new WholeRun(seed, trace).run();
             return Tally.NONE;
+        }
+        if (seed >= FIRST_WITH_TRIOS) {
+            Simulation slow = new Simulation(Scenario.drawForOpenSenders(seed), trace).amongSlowTrios();
+            return (seed % 17 < 3 ? slow.withSavepoints() : slow).run();
         }
         if (seed % 23 == 9) {
             playNewJob(Scenario.drawForRecords(seed), trace);

@@ -31,6 +31,7 @@ import dev.tidewater.sim.invariant.LossesAreTrue;
 import dev.tidewater.sim.invariant.MarksAreTrue;
 import dev.tidewater.sim.invariant.NewStagesBeginFirst;
 import dev.tidewater.sim.invariant.OneSender;
+import dev.tidewater.sim.invariant.OpenSendersAreAwaited;
 import dev.tidewater.sim.invariant.OutputEqualsReference;
 import dev.tidewater.sim.invariant.OutputHasNoGapOrRepeat;
 import dev.tidewater.sim.invariant.PlansAreObeyed;
@@ -43,6 +44,7 @@ import dev.tidewater.sim.invariant.SummariesAreTrue;
 import dev.tidewater.sim.invariant.TenuresTile;
 import dev.tidewater.sim.invariant.TotalsAwaitTheirFormat;
 import dev.tidewater.sim.log.SimPartition;
+import dev.tidewater.sim.log.Trios;
 import dev.tidewater.sim.state.Drive;
 import dev.tidewater.sim.workload.Shapes;
 import dev.tidewater.sim.workload.Traffic;
@@ -134,6 +136,14 @@ public final class Simulation {
         return this;
     }
 
+    /// Puts the partitions on [Trios], which have slow spells for as long as there are faults.
+    public Simulation amongSlowTrios() {
+        Trios trios = new Trios(world.layout(), world.scheduler(), new Dice(-scenario.seed()).split());
+        world.brokers().setTrios(trios);
+        trios.startSpells(scenario.durationNs());
+        return this;
+    }
+
     /// How many items of savepoints have been compared with the reference.
     public long savedItems() {
         return savedItems;
@@ -162,10 +172,11 @@ public final class Simulation {
         TotalsAwaitTheirFormat totals = new TotalsAwaitTheirFormat(layout, world.brokers());
         LossesAreTrue.watch(world);
         ledgers.watch(counter);
-        ledgers.watch(new TenuresTile());
+        ledgers.watch(new TenuresTile(layout));
         ledgers.watch(new CutsAreTrue(layout, ledgers));
         ledgers.watch(new OneSender(cluster::layoutOfWriter));
         ledgers.watch(new ExchangesAreFenced(world.layout(), world.brokers(), cluster::layoutOfWriter));
+        ledgers.watch(new OpenSendersAreAwaited(layout, world.brokers(), ledgers, cluster::layoutOfWriter));
         ledgers.watch(new KeysAreDecidedInOrder());
         ledgers.watch(new NewStagesBeginFirst());
         ledgers.watch(new SummariesAreTrue(layout));

@@ -176,7 +176,9 @@ class StaleDecisionsTest {
             scene.pass(158);
             scene.send("key", "bad");
             scene.await(() -> rejected(scene) == 1);
-
+            if (feedsAnotherStage) {
+                scene.pass(1); // The later stage's time passes the timer's.
+            }
             scene.cluster.coordinators().getFirst().kill();
             scene.world
                     .logbook()

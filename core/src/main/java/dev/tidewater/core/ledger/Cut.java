@@ -46,6 +46,14 @@ public record Cut(
         return new Cut(Math.max(timeMs, leastMs), ordinals, digests, witnesses, sinkOffsets, ceased, rejectsFrom);
     }
 
+    /// The same cut with other counts. A witness that those have passed tells nothing more, and is left out.
+    public Cut withOutput(List<Long> newOrdinals, List<Integer> newDigests, List<Witness> seen) {
+        List<Witness> later = seen.stream()
+                .filter(witness -> witness.count() >= newOrdinals.get(witness.channel()))
+                .toList();
+        return new Cut(timeMs, newOrdinals, newDigests, later, sinkOffsets, ceased, rejectsFrom);
+    }
+
     public Cut withoutOutput() {
         int channels = ordinals.size();
         return new Cut(

@@ -77,6 +77,7 @@ public final class LaneLedger {
     /// @param stopped null unless a writer has stopped and is not yet fenced
     /// @param origins null in a summary that was stored without them
     /// @param waivedBefore see [#mayHaveExpired]; null unless the last acceptance was of an expiry or a divergence
+    /// @param openSenders null if they are settled for all bins
     public record Snapshot(
             int format,
             long term,
@@ -111,7 +112,9 @@ public final class LaneLedger {
             Takeover takeover,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Searches searches) {}
+            Searches searches,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) OpenSenders.@Nullable Stored openSenders) {}
 
     private final JobSpec spec;
     private final Widening widening;
@@ -125,6 +128,8 @@ public final class LaneLedger {
     private final Cuts cuts;
 
     private final CutOrigins origins;
+    private final ExchangeCuts exchangeCuts;
+    private final OpenSenders openSenders = new OpenSenders();
     private final Cut firstCut;
     private final Rewinds firstRewinds;
 
@@ -189,6 +194,7 @@ public final class LaneLedger {
         firstCut = new Cut(0, Collections.nCopies(channels, 0L), Collections.nCopies(channels, 0));
         cuts = new Cuts(statuses.size(), firstCut);
         origins = new CutOrigins(statuses.size());
+        exchangeCuts = new ExchangeCuts(stage.channels());
         marks = new Marks(statuses.size(), channels);
         looseCounts = Marks.fit(stage) ? null : new Marks(statuses.size(), channels);
         transfers = new Transfers(statuses.size());
@@ -244,6 +250,8 @@ public final class LaneLedger {
             case Assign assign -> onAssign(assign);
             case Released released -> onReleased(released);
             case Scanned scanned -> onScanned(scanned);
+            case LedgerRecord.Delivered delivered -> onDelivered(delivered);
+            case LedgerRecord.Witnessed witnessed -> onWitnessed(witnessed);
             case LedgerRecord.Ceased ceasing -> onCeased(ceasing);
             case LedgerRecord.Stopped(long writer) -> onStopped(writer);
             case LedgerRecord.Marked marked -> onMarked(marked);
@@ -364,18 +372,32 @@ public final class LaneLedger {
 
     private Verdict onReleased(Released released) {
         BinSet started = released.bins().minus(unscanned);
+        Set<Long> heads = new TreeSet<>(); // A generation has one writer.
         BinSet ended = statuses.update(started, status -> {
             Tenure head = liveHead(status, released.generation());
             if (head == null || head.generation() == status.newestGeneration()) {
                 return null;
             }
+            heads.add(head.writer().id());
             // The old owner has all that a standby needs, so it is for the leader to drop it.
             BinStatus next = status.ended(head::equals);
             return format >= Formats.THIRD
                     ? next
                     : next.unpinnedUnlessTenured(head.writer().id());
         });
-        setCuts(released.bins(), released.cuts(), ended, cuts::setReleased);
+        if (released.sinksOnly()) {
+            heads.forEach(writer -> openSenders.add(writer, released.generation(), ended));
+        }
+        setCuts(
+                released.bins(),
+                released.cuts(),
+                ended,
+                (bin, cut) -> cuts.setReleased(
+                        bin,
+                        released.sinksOnly()
+                                ? exchangeCuts.afterOpenRelease(
+                                        lastCut(bin), cut, channel -> marks.records(bin, channel))
+                                : cut));
         ended.stream().forEach(bin -> origins.onReleased(bin, lastCut(bin).timeMs() == released.agreedMs()));
         return Verdict.of(ended);
     }
@@ -383,13 +405,42 @@ public final class LaneLedger {
     private Verdict onScanned(Scanned scanned) {
         BinSet started = BinSet.of(scanned.bins().stream()
                 .filter(bin -> unscanned.contains(bin) && liveHead(statuses.get(bin), scanned.generation()) != null));
-        setCuts(scanned.bins(), scanned.cuts(), started, cuts::set);
+        setCuts(
+                scanned.bins(),
+                scanned.cuts(),
+                started,
+                (bin, cut) -> cuts.set(bin, scanned.sinksOnly() ? exchangeCuts.raised(cut, lastCut(bin)) : cut));
+        if (scanned.sinksOnly()) {
+            openSenders.awaitWitnesses(started);
+        } else {
+            var _ = openSenders.onWitnessed(started);
+        }
         for (int bin : started.toArray()) {
             boolean isFromStart = statuses.get(bin).current().id().equals(origin.id());
             origins.onScanned(bin, scanned.exact() || (isFromStart && origins.isExact(bin)));
         }
         unscanned = unscanned.minus(started);
         return Verdict.of(started);
+    }
+
+    private Verdict onDelivered(LedgerRecord.Delivered delivered) {
+        BinSet closed = openSenders.onDelivered(delivered.generation(), delivered.bins());
+        forEachCut(
+                delivered.bins(),
+                delivered.cuts(),
+                closed,
+                (bin, cut) -> cuts.set(bin, exchangeCuts.raised(lastCut(bin), cut)));
+        return Verdict.of(closed);
+    }
+
+    private Verdict onWitnessed(LedgerRecord.Witnessed witnessed) {
+        BinSet settled = openSenders.onWitnessed(
+                BinSet.of(witnessed.bins().stream().filter(bin -> decides(witnessed.generation(), bin))));
+        forEachCut(witnessed.bins(), witnessed.cuts(), settled, (bin, found) -> {
+            Cut cut = lastCut(bin);
+            cuts.set(bin, cut.withOutput(cut.ordinals(), cut.digests(), found.witnesses()));
+        });
+        return Verdict.of(settled);
     }
 
     private Verdict onCeased(LedgerRecord.Ceased ceasing) {
@@ -438,11 +489,14 @@ public final class LaneLedger {
     }
 
     private void setCuts(BinSet named, List<Cut> theirCuts, BinSet valid, BiConsumer<Integer, Cut> setter) {
+        forEachCut(named, theirCuts, valid, setter.andThen((bin, _) -> ceased.remove(bin)));
+    }
+
+    private static void forEachCut(BinSet named, List<Cut> theirCuts, BinSet valid, BiConsumer<Integer, Cut> action) {
         int[] numbers = named.toArray();
         for (int i = 0; i < numbers.length; i++) {
             if (valid.contains(numbers[i])) {
-                setter.accept(numbers[i], theirCuts.get(i));
-                ceased.remove(numbers[i]);
+                action.accept(numbers[i], theirCuts.get(i));
             }
         }
     }
@@ -463,7 +517,7 @@ public final class LaneLedger {
 
     private Verdict onFenced(Fenced fenced) {
         long writer = fenced.writer();
-        if (!unfenced.remove(writer)) {
+        if (!(fenced.sinksOnly() ? unfenced.contains(writer) : unfenced.remove(writer))) {
             return Verdict.IGNORED;
         }
         List<Long> before = fenceOffsets;
@@ -475,7 +529,8 @@ public final class LaneLedger {
         for (int bin : headed.toArray()) {
             Cut last = Objects.requireNonNullElse(ceased.get(bin), lastCut(bin));
             if (ceased.remove(bin) != null || (hasStopped && hasCut(bin))) {
-                cuts.set(bin, last.ceasedBefore(fenceOffsets));
+                Cut known = format >= OpenSenders.FORMAT ? exchangeCuts.raised(last, lastCut(bin)) : last;
+                cuts.set(bin, known.ceasedBefore(fenceOffsets));
             }
         }
         List<Long> markersFrom = fenced.markersFrom();
@@ -484,8 +539,12 @@ public final class LaneLedger {
         }
         unscanned = unscanned.union(headed);
         Predicate<Tenure> its = tenure -> tenure.writer().id() == writer;
-        return new Verdict(
-                true, statuses.update(statuses.where(status -> status.hasTenure(writer)), status -> status.ended(its)));
+        BinSet ended = statuses.update(statuses.where(status -> status.hasTenure(writer)), status -> status.ended(its));
+        if (fenced.sinksOnly()) {
+            openSenders.add(writer, OpenSenders.FENCED, headed);
+            return new Verdict(true, ended);
+        }
+        return new Verdict(true, ended.union(openSenders.onFenced(writer)));
     }
 
     /// Markers expire like output, and a scan could then not tell them from it. So none is to begin among them.
@@ -557,7 +616,8 @@ public final class LaneLedger {
     }
 
     private Verdict onRejected(int by, Rejection rejection) {
-        return notedIf(decides(by, rejection.bin()), () -> reject(rejection));
+        return notedIf(
+                decides(by, rejection.bin()) && openSenders.areSettled(rejection.bin()), () -> reject(rejection));
     }
 
     private void reject(Rejection rejection) {
@@ -587,6 +647,7 @@ public final class LaneLedger {
                 .forEach(start -> statuses.set(
                         new Group(start.bins(), new BinStatus(generation, start.current(), start.previous()))));
         unscanned = all();
+        openSenders.load(null);
         List<Long> unexpiredFrom = resumed.unexpiredFrom();
         if (unexpiredFrom == null) {
             forgetOutput(all());
@@ -716,6 +777,10 @@ public final class LaneLedger {
         return origins;
     }
 
+    public OpenSenders openSenders() {
+        return openSenders;
+    }
+
     public Marks marks() {
         return marks;
     }
@@ -794,7 +859,7 @@ public final class LaneLedger {
         return Collections.unmodifiableSet(evicted);
     }
 
-    /// The evicted writers that have yet to be fenced.
+    /// The evicted writers that have yet to be fenced, if only on the exchanges.
     public List<Long> unfenced() {
         return List.copyOf(unfenced);
     }
@@ -880,7 +945,8 @@ public final class LaneLedger {
                 saving,
                 wiring,
                 takeover,
-                searches.equals(Searches.NONE) ? null : searches);
+                searches.equals(Searches.NONE) ? null : searches,
+                openSenders.store());
     }
 
     /// Jumps from any earlier state to a summary's.
@@ -892,6 +958,7 @@ public final class LaneLedger {
         generation = snapshot.generation();
         snapshot.groups().forEach(group -> statuses.set(widening.of(group)));
         unscanned = snapshot.unscanned();
+        openSenders.load(snapshot.openSenders());
         cuts.load(widening.cuts(snapshot.cuts()), snapshot.firedMs());
         origins.load(snapshot.origins());
         ceased.clear();

@@ -60,19 +60,71 @@ public sealed interface LedgerRecord {
     /// @param cause the step that it commits, or null if it is a takeover, a demotion or a first placement
     record Assign(long term, BinSet bins, Tenure tenure, Transfer.@Nullable Cause cause) implements LedgerRecord {}
 
-    /// Ends a tenure. All that it sent is acknowledged.
+    /// Ends a tenure. All that it sent is acknowledged, unless that is yet to be [Delivered] to an exchange.
     ///
     /// @param agreedMs the time that the handoff record set, or 0 if none arrived in time; the handoff fell back
     ///     wherever a cut's time differs from it
     /// @param cuts one for each bin, in ascending order
-    record Released(int generation, BinSet bins, long agreedMs, List<Cut> cuts) implements LedgerRecord {}
+    /// @param sinksOnly whether its writer stays one of the bins' [OpenSenders]. Forwards count as sinks here.
+    record Released(
+            int generation,
+            BinSet bins,
+            long agreedMs,
+            List<Cut> cuts,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean sinksOnly)
+            implements LedgerRecord, Versioned {
+        public Released(int generation, BinSet bins, long agreedMs, List<Cut> cuts) {
+            this(generation, bins, agreedMs, cuts, false);
+        }
+
+        @Override
+        public int format() {
+            return sinksOnly ? OpenSenders.FORMAT : Formats.FIRST;
+        }
+    }
+
+    /// The exchanges have acknowledged all that a released tenure sent them. It is true even of an evicted writer.
+    ///
+    /// @param cuts those of the release
+    record Delivered(int generation, BinSet bins, List<Cut> cuts) implements LedgerRecord, Versioned {
+        @Override
+        public int format() {
+            return OpenSenders.FORMAT;
+        }
+    }
 
     /// Starts a tenure whose predecessor was fenced, from what its writer found in the sinks.
     ///
     /// @param cuts one for each bin, in ascending order
     /// @param exact whether the sinks' ordinals count what the current checkpoints cover too. Earlier releases
     ///     wrote no such field, which reads as false.
-    record Scanned(int generation, BinSet bins, List<Cut> cuts, boolean exact) implements LedgerRecord {}
+    /// @param sinksOnly whether what the exchanges hold has yet to be [Witnessed]
+    record Scanned(
+            int generation,
+            BinSet bins,
+            List<Cut> cuts,
+            boolean exact,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean sinksOnly)
+            implements LedgerRecord, Versioned {
+        public Scanned(int generation, BinSet bins, List<Cut> cuts, boolean exact) {
+            this(generation, bins, cuts, exact, false);
+        }
+
+        @Override
+        public int format() {
+            return sinksOnly ? OpenSenders.FORMAT : Formats.FIRST;
+        }
+    }
+
+    /// What an owner has found in the exchanges, once the bins had no [OpenSenders] left.
+    ///
+    /// @param cuts one for each bin, in ascending order. Only their witnesses count.
+    record Witnessed(int generation, BinSet bins, List<Cut> cuts) implements LedgerRecord, Versioned {
+        @Override
+        public int format() {
+            return OpenSenders.FORMAT;
+        }
+    }
 
     /// A writer that is stopping sends no more for these bins, and all that it sent is acknowledged. Its tenures
     /// still last until it is fenced. It needs format 2.
@@ -100,7 +152,7 @@ public sealed interface LedgerRecord {
 
         @Override
         public int format() {
-            return FORMAT;
+            return mark.place().exchangeOffsets().isEmpty() ? FORMAT : OpenSenders.FORMAT;
         }
     }
 
@@ -130,15 +182,27 @@ public sealed interface LedgerRecord {
     ///
     /// @param offsets of its fence in each of the lane's sinks
     /// @param markersFrom for each sink, an offset from which it holds only markers up to that fence, or null
+    /// @param sinksOnly whether it stays one of the [OpenSenders], until a second record that lacks this
     record Fenced(
             long writer,
             List<Long> offsets,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            List<Long> markersFrom)
-            implements LedgerRecord {
+            List<Long> markersFrom,
+
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean sinksOnly)
+            implements LedgerRecord, Versioned {
         public Fenced(long writer, List<Long> offsets) {
             this(writer, offsets, null);
+        }
+
+        public Fenced(long writer, List<Long> offsets, @Nullable List<Long> markersFrom) {
+            this(writer, offsets, markersFrom, false);
+        }
+
+        @Override
+        public int format() {
+            return sinksOnly ? OpenSenders.FORMAT : Formats.FIRST;
         }
     }
 
@@ -155,7 +219,8 @@ public sealed interface LedgerRecord {
         }
     }
 
-    /// Decides that an input is rejected. It counts if it comes from the bin's owner, once that tenure has started.
+    /// Decides that an input is rejected. It counts if it comes from the bin's owner, once that tenure has started
+    /// and the [OpenSenders] are settled.
     record Rejected(int generation, Rejection rejection) implements LedgerRecord, Versioned {
         public static final int FORMAT = 2;
 

@@ -1,12 +1,16 @@
 package dev.tidewater.core.ledger;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.wire.ByteReader;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 
 /// How much of some bins' output had been acknowledged at one moment. It stores no state, so it allows no trimming.
 ///
@@ -18,13 +22,27 @@ public record Mark(BinSet bins, Place place, String packed) {
     /// @param takenMs by the log's clock; their next output was appended later
     /// @param sinkOffsets for each of the lane's sinks, an offset no later than their next output
     /// @param reachedMs their next output to any sink has no earlier logical time; 0 before any rollback
+    /// @param exchangeOffsets by an exchange's stage and then its lane, an offset no later than their next record
     public record Place(
             long offset,
             long takenMs,
             List<Long> sinkOffsets,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long reachedMs) {
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long reachedMs,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            Map<Integer, List<Long>> exchangeOffsets) {
+        public Place(long offset, long takenMs, List<Long> sinkOffsets, long reachedMs) {
+            this(offset, takenMs, sinkOffsets, reachedMs, Map.of());
+        }
+
         public Place(long offset, long takenMs, List<Long> sinkOffsets) {
             this(offset, takenMs, sinkOffsets, 0);
+        }
+
+        /// It is 0 if the mark does not say.
+        public long offsetIn(LaneId exchange) {
+            List<Long> offsets = exchangeOffsets.get(exchange.stage());
+            return offsets == null ? 0 : offsets.get(exchange.index());
         }
     }
 

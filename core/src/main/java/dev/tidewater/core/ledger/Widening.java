@@ -1,6 +1,7 @@
 package dev.tidewater.core.ledger;
 
 import dev.tidewater.core.ledger.LedgerRecord.Ceased;
+import dev.tidewater.core.ledger.LedgerRecord.Delivered;
 import dev.tidewater.core.ledger.LedgerRecord.Fenced;
 import dev.tidewater.core.ledger.LedgerRecord.Marked;
 import dev.tidewater.core.ledger.LedgerRecord.Published;
@@ -9,6 +10,7 @@ import dev.tidewater.core.ledger.LedgerRecord.Released;
 import dev.tidewater.core.ledger.LedgerRecord.Resumed;
 import dev.tidewater.core.ledger.LedgerRecord.Scanned;
 import dev.tidewater.core.ledger.LedgerRecord.Still;
+import dev.tidewater.core.ledger.LedgerRecord.Witnessed;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Channel;
@@ -27,10 +29,14 @@ public record Widening(Stage stage) {
             return record;
         }
         return switch (record) {
-            case Released(int generation, BinSet bins, long agreedMs, List<Cut> cuts) ->
-                new Released(generation, bins, agreedMs, each(cuts, this::of));
-            case Scanned(int generation, BinSet bins, List<Cut> cuts, boolean exact) ->
-                new Scanned(generation, bins, each(cuts, this::of), exact);
+            case Released(int generation, BinSet bins, long agreedMs, List<Cut> cuts, boolean sinksOnly) ->
+                new Released(generation, bins, agreedMs, each(cuts, this::of), sinksOnly);
+            case Delivered(int generation, BinSet bins, List<Cut> cuts) ->
+                new Delivered(generation, bins, each(cuts, this::of));
+            case Witnessed(int generation, BinSet bins, List<Cut> cuts) ->
+                new Witnessed(generation, bins, each(cuts, this::of));
+            case Scanned(int generation, BinSet bins, List<Cut> cuts, boolean exact, boolean sinksOnly) ->
+                new Scanned(generation, bins, each(cuts, this::of), exact, sinksOnly);
             case Ceased(int generation, BinSet bins, List<Cut> cuts) ->
                 new Ceased(generation, bins, each(cuts, this::of));
             case Marked(long writer, int generation, Mark mark) -> new Marked(writer, generation, of(mark));
@@ -40,7 +46,8 @@ public record Widening(Stage stage) {
                 new Fenced(
                         fenced.writer(),
                         offsets(fenced.offsets()),
-                        fenced.markersFrom() == null ? null : bySink(fenced.markersFrom(), Long.MAX_VALUE));
+                        fenced.markersFrom() == null ? null : bySink(fenced.markersFrom(), Long.MAX_VALUE),
+                        fenced.sinksOnly());
             case Published published -> new Published(of(published.checkpoint()), published.parts());
             case Recalled(long term, BinSet bins, Checkpoint checkpoint) -> new Recalled(term, bins, of(checkpoint));
             case Resumed resumed ->
@@ -125,7 +132,7 @@ public record Widening(Stage stage) {
                 : new Mark.Count(count.channel() + offsets.size() - sinks, count.records(), count.digest());
         return Mark.of(
                 old.bins(),
-                new Mark.Place(place.offset(), place.takenMs(), offsets, place.reachedMs()),
+                new Mark.Place(place.offset(), place.takenMs(), offsets, place.reachedMs(), place.exchangeOffsets()),
                 each(old.progress(), bin -> new Mark.Progress(bin.bin(), bin.timeMs(), each(bin.counts(), moved))));
     }
 

@@ -18,15 +18,18 @@ public final class TailReader implements AutoCloseable {
     private final Predicate<LogRecord> visitor;
     private final CompletableFuture<Long> end;
     private @Nullable LogReader reader;
-    /// The lowest offset that is worth reading, or -1 until the end is known.
-    private long lowest = -1;
+    /// The lowest offset that is worth reading.
+    private long lowest;
+
+    private boolean hasBegun;
 
     private long from;
     private long to;
     private boolean isDone;
 
     /// @param visitor says whether no earlier stretch than this record's is needed
-    public TailReader(Log log, Partition partition, Predicate<LogRecord> visitor) {
+    public TailReader(Log log, Partition partition, long lowest, Predicate<LogRecord> visitor) {
+        this.lowest = lowest;
         this.log = log;
         this.partition = partition;
         this.visitor = visitor;
@@ -39,8 +42,8 @@ public final class TailReader implements AutoCloseable {
         if (isDone || !end.isDone()) {
             return false;
         }
-        if (lowest < 0) {
-            lowest = 0;
+        if (!hasBegun) {
+            hasBegun = true;
             beginStretch(end.isCompletedExceptionally() ? 0 : end.resultNow(), FIRST_STRETCH);
             return true;
         }

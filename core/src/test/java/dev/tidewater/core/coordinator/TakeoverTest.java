@@ -262,7 +262,7 @@ class TakeoverTest {
     }
 
     @Test
-    void aFenceIsRecordedOnlyOnceTheAggregatorHasForgottenItsWritersReports() {
+    void theWholeFenceIsRecordedOnlyOnceTheAggregatorHasForgottenItsWritersReports() {
         Rig rig = Rig.running(2, 0);
         Aggregator aggregator = rig.aggregator;
         rig.aggregatorHangs = true;
@@ -272,10 +272,11 @@ class TakeoverTest {
         aggregator.onReport(new WorkerMessage.Frontiers(List.of(frontier), List.of(), owner.id()));
         rig.writer(owner.worker()).running = false;
         rig.run(5_000);
-        assertThat(rig.leader().status().running()).isFalse();
+        assertThat(fencesOfFirstLane(rig)).singleElement().matches(LedgerRecord.Fenced::sinksOnly);
 
         aggregator.doWork();
         rig.run(500);
+        assertThat(fencesOfFirstLane(rig)).map(LedgerRecord.Fenced::sinksOnly).containsExactly(true, false);
         assertThat(rig.leader().status().running()).isTrue();
     }
 
@@ -288,12 +289,21 @@ class TakeoverTest {
         rig.run(15_000);
         assertThat(rig.topics.of(rig.layout.ledger(new LaneId(0, 0))))
                 .map(raw -> LedgerCodec.decode(raw, LedgerRecord.class))
-                .anyMatch(LedgerRecord.Evicted.class::isInstance)
-                .noneMatch(LedgerRecord.Fenced.class::isInstance);
+                .anyMatch(LedgerRecord.Evicted.class::isInstance);
+        assertThat(fencesOfFirstLane(rig)).singleElement().matches(LedgerRecord.Fenced::sinksOnly);
 
         rig.aggregatorHangs = false;
         rig.run(500);
+        assertThat(fencesOfFirstLane(rig)).map(LedgerRecord.Fenced::sinksOnly).containsExactly(true, false);
         assertThat(rig.leader().status().running()).isTrue();
+    }
+
+    private static List<LedgerRecord.Fenced> fencesOfFirstLane(Rig rig) {
+        return rig.topics.of(rig.layout.ledger(new LaneId(0, 0))).stream()
+                .map(raw -> LedgerCodec.decode(raw, LedgerRecord.class))
+                .filter(LedgerRecord.Fenced.class::isInstance)
+                .map(LedgerRecord.Fenced.class::cast)
+                .toList();
     }
 
     @Test

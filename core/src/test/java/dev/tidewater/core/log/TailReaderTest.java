@@ -11,7 +11,7 @@ class TailReaderTest {
     void itReadsWhatADeposedLeaderLacks() {
         List<Long> offsets = new ArrayList<>();
         try (TailReader tail =
-                new TailReader(DeposedLog.create(), DeposedLog.PARTITION, record -> offsets.add(record.offset()))) {
+                new TailReader(DeposedLog.create(), DeposedLog.PARTITION, 0, record -> offsets.add(record.offset()))) {
             while (!tail.isDone()) {
                 assertThat(tail.advance(10)).isTrue();
             }

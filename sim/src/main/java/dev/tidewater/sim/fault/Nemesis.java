@@ -23,7 +23,8 @@ import java.util.List;
 import java.util.Set;
 
 /// Decides when faults strike, and whom: at random moments, and right after each step of a move or a takeover, at
-/// one of those who take part in it. A writer whose total has just reached an exchange is struck too.
+/// one of those who take part in it. A writer whose total has just reached an exchange is struck too, and so is one
+/// that has just become an open sender.
 public final class Nemesis implements Invariant {
     private final Cluster cluster;
     private final World world;
@@ -78,6 +79,13 @@ public final class Nemesis implements Invariant {
 
     @Override
     public void onDecision(LaneId lane, LedgerRecord record, BinSet bins) {
+        if (record instanceof LedgerRecord.Released released && released.sinksOnly() && dice.chance(stepChance * 3)) {
+            WriterThread sender = cluster.writer(
+                    ledgers.of(lane).openSenders().all().getLast().writer());
+            if (sender != null) {
+                world.scheduler().after(0, () -> strike(sender.node(), lane));
+            }
+        }
         boolean routine = record instanceof LedgerRecord.Published;
         if (bins.isEmpty() || !dice.chance(routine ? stepChance / 10 : stepChance)) {
             return;

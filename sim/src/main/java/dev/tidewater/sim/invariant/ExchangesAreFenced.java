@@ -35,7 +35,7 @@ public final class ExchangesAreFenced implements Invariant {
 
     @Override
     public void onDecision(LaneId lane, LedgerRecord record, BinSet bins) {
-        if (record instanceof LedgerRecord.Fenced fenced) {
+        if (record instanceof LedgerRecord.Fenced fenced && !fenced.sinksOnly()) {
             for (Partition exchange : layoutOfWriter.apply(fenced.writer()).exchangesFedBy(lane.stage())) {
                 if (!brokers.partition(exchange).wasFenced(fenced.writer())) {
                     throw broken(

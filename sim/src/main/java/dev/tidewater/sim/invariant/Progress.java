@@ -121,6 +121,10 @@ public final class Progress implements Invariant {
                 if (head == null || !head.equals(status.newest()) || ledger.cut(bin) == null) {
                     return "a bin has no settled owner: " + new Bin(lane, bin) + ", " + status;
                 }
+                if (!ledger.openSenders().areSettled(bin)) {
+                    return "a bin's open senders are not settled: " + new Bin(lane, bin) + ", "
+                            + ledger.openSenders().all();
+                }
                 long onTrial = status.pins().keySet().stream()
                         .filter(writer -> !status.hasTenure(writer))
                         .map(cluster::writer)

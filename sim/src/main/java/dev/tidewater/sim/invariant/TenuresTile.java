@@ -1,14 +1,19 @@
 package dev.tidewater.sim.invariant;
 
+import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Layout;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.ToIntFunction;
 
 /// A bin's tenures tile its time with no gap and no overlap, and anyone can read them in the ledger: generations
 /// rise, tenures end in order, cuts never go back, and each output lies in the tenure that its header names.
@@ -19,6 +24,15 @@ public final class TenuresTile implements Invariant {
     /// The time of each bin's last scan. Until a release passes it, successors fill in the sinks that lagged.
     private final Map<Bin, Long> scannedMs = new HashMap<>();
 
+    /// The bins whose last cut does not say how far the exchanges have acknowledged.
+    private final Set<Bin> openlyCut = new HashSet<>();
+
+    private final ToIntFunction<LaneId> sinksOf;
+
+    public TenuresTile(Layout layout) {
+        sinksOf = lane -> layout.stage(lane.stage()).sinks(lane.index()).size();
+    }
+
     @Override
     public void onDecision(LaneId lane, LedgerRecord record, BinSet bins) {
         for (int index : bins.toArray()) {
@@ -26,13 +40,13 @@ public final class TenuresTile implements Invariant {
             switch (record) {
                 case LedgerRecord.Assign assign -> begin(bin, assign.tenure());
                 case LedgerRecord.Released released -> {
-                    cut(bin, released.generation(), released.bins(), released.cuts());
+                    cut(bin, released.generation(), released.bins(), released.cuts(), released.sinksOnly());
                     if (tenures(bin).removeFirst().generation() == newest.getOrDefault(bin, 0)) {
                         throw broken(bin + " was released to nobody");
                     }
                 }
                 case LedgerRecord.Scanned scanned -> {
-                    cut(bin, scanned.generation(), scanned.bins(), scanned.cuts());
+                    cut(bin, scanned.generation(), scanned.bins(), scanned.cuts(), scanned.sinksOnly());
                     scannedMs.put(bin, startMs(bin));
                 }
                 case LedgerRecord.Fenced fenced ->
@@ -50,13 +64,17 @@ public final class TenuresTile implements Invariant {
         tenures(bin).add(tenure);
     }
 
-    private void cut(Bin bin, int generation, BinSet named, List<Cut> theirCuts) {
+    private void cut(Bin bin, int generation, BinSet named, List<Cut> theirCuts, boolean sinksOnly) {
         if (tenures(bin).isEmpty() || tenures(bin).getFirst().generation() != generation) {
             throw broken("generation " + generation + " cut " + bin + ", whose tenures are " + tenures(bin));
         }
         Cut cut = theirCuts.get(named.intersect(BinSet.range(0, bin.index())).size());
         Cut before = cuts.put(bin, cut);
-        for (int channel = 0; before != null && channel < cut.ordinals().size(); channel++) {
+        int channels = sinksOnly || openlyCut.contains(bin)
+                ? sinksOf.applyAsInt(bin.lane())
+                : cut.ordinals().size();
+        var _ = sinksOnly ? openlyCut.add(bin) : openlyCut.remove(bin);
+        for (int channel = 0; before != null && channel < channels; channel++) {
             if (cut.ordinals().get(channel) < before.ordinals().get(channel) || cut.timeMs() < before.timeMs()) {
                 throw broken(bin + " went back from " + before + " to " + cut);
             }

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /// The log's servers.
 public final class Brokers {
@@ -23,6 +24,11 @@ public final class Brokers {
 
     /// Kafka keeps a fence for a day. This is only just long enough for the leader not to keep fences alive.
     public static final FenceMemory USUAL_MEMORY = new FenceMemory(80_000, 10_000);
+
+    /// Hears of each answer to a reader that does not wait for transactions, as scans and fences do not.
+    public interface ScanWatcher {
+        void onFetched(long client, Partition partition, long bytes);
+    }
 
     private final Scheduler scheduler;
     private final Network network;
@@ -36,6 +42,8 @@ public final class Brokers {
     private final Map<String, Integer> staleCounts = new HashMap<>();
 
     private final Map<String, Integer> counts = new HashMap<>();
+    private @Nullable Trios trios;
+    private ScanWatcher scans = (_, _, _) -> {};
     private double staleShare;
     private FenceMemory memory = USUAL_MEMORY;
     private FenceMemory toldMemory = USUAL_MEMORY;
@@ -80,6 +88,32 @@ public final class Brokers {
     public SimLog connect(Actor actor) {
         clients.add(new SimLog(this, clients.size(), actor, network, dice));
         return clients.getLast();
+    }
+
+    /// Puts the partitions on trios. Without those, each serves any request at once, and a fence is one round trip.
+    public void setTrios(Trios given) {
+        trios = given;
+    }
+
+    boolean hasTrios() {
+        return trios != null;
+    }
+
+    /// Runs `served` when it is the turn of a request or an answer with so many bytes of records.
+    void queue(SimPartition partition, long bytes, Runnable served) {
+        if (trios == null) {
+            served.run();
+        } else {
+            trios.queue(partition.name(), bytes, served);
+        }
+    }
+
+    public void watchScans(ScanWatcher watcher) {
+        scans = watcher;
+    }
+
+    ScanWatcher scans() {
+        return scans;
     }
 
     /// Has a partition lose all from an offset on.

@@ -126,15 +126,19 @@ final class SimAppender implements Appender {
             usedNs = CLOSED;
             send(batch);
         };
-        log.send(partition, retry, () -> {
-            if (mayRepeat) {
-                partition.forgetBatches(log.producerId());
-            }
-            long before = partition.end();
-            boolean accepted = partition.append(log.producerId(), sequence, batch);
-            Landmark landed = partition.end() > before ? partition.landmarkAt(partition.end() - 1) : last;
-            log.reply(partition, retry, accepted ? () -> onAcknowledged(batch, landed) : this::onFenced);
-        });
+        long bytes = batch.stream().mapToLong(Payload::bytes).sum();
+        log.send(
+                partition,
+                retry,
+                () -> log.brokers.queue(partition, bytes, () -> {
+                    if (mayRepeat) {
+                        partition.forgetBatches(log.producerId());
+                    }
+                    long before = partition.end();
+                    boolean accepted = partition.append(log.producerId(), sequence, batch);
+                    Landmark landed = partition.end() > before ? partition.landmarkAt(partition.end() - 1) : last;
+                    log.reply(partition, retry, accepted ? () -> onAcknowledged(batch, landed) : this::onFenced);
+                }));
     }
 
     private void onAcknowledged(List<Payload> batch, @Nullable Landmark landed) {

@@ -106,7 +106,33 @@ public final class SimLog implements Log {
     @Override
     public CompletableFuture<Long> fence(Partition name, long zombie) {
         SimPartition partition = brokers.partition(name);
-        return ask(partition, () -> partition.fence(zombie), new CompletableFuture<>());
+        if (!brokers.hasTrios()) {
+            return ask(partition, () -> partition.fence(zombie), new CompletableFuture<>());
+        }
+        return endOffset(name)
+                .thenCompose(from -> ask(partition, () -> partition.fence(zombie), new CompletableFuture<>())
+                        .thenCompose(marker -> readTo(partition, from, marker)));
+    }
+
+    /// A fence counts once its marker has been read back, behind all that was appended since the end was asked for.
+    private CompletableFuture<Long> readTo(SimPartition partition, long from, long marker) {
+        CompletableFuture<Long> read = new CompletableFuture<>();
+        fetchTo(partition, from, marker, read);
+        return read;
+    }
+
+    private void fetchTo(SimPartition partition, long from, long marker, CompletableFuture<Long> read) {
+        Runnable retry = () -> fetchTo(partition, from, marker, read);
+        send(partition, retry, () -> {
+            long to = Math.min(partition.endOfFetch(from, brokers.batchRecords()), marker + 1);
+            replyWith(partition, Isolation.REPLICATED, partition.bytesBetween(from, to), retry, () -> {
+                if (to > marker) {
+                    read.complete(marker);
+                } else {
+                    fetchTo(partition, to, marker, read);
+                }
+            });
+        });
     }
 
     @Override
@@ -145,10 +171,13 @@ public final class SimLog implements Log {
         Runnable retry = () -> {
             var _ = ask(partition, request, answer);
         };
-        send(partition, retry, () -> {
-            T result = request.get();
-            reply(partition, retry, () -> answer.complete(result));
-        });
+        send(
+                partition,
+                retry,
+                () -> brokers.queue(partition, 0, () -> {
+                    T result = request.get();
+                    reply(partition, retry, () -> answer.complete(result));
+                }));
         return answer;
     }
 
@@ -164,6 +193,14 @@ public final class SimLog implements Log {
         if (!network.send(partition, actor.machine(), () -> actor.post(answer))) {
             actor.postAfter(TIMEOUT_NS, retry);
         }
+    }
+
+    /// The same for the answer to a fetch, whose records wait for their turn.
+    void replyWith(SimPartition partition, Isolation isolation, long bytes, Runnable retry, Runnable answer) {
+        if (isolation == Isolation.REPLICATED) {
+            brokers.scans().onFetched(producerId, partition.name(), bytes);
+        }
+        brokers.queue(partition, bytes, () -> reply(partition, retry, answer));
     }
 
     void fail(String reason) {

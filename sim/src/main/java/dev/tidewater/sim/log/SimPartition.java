@@ -338,6 +338,22 @@ public final class SimPartition {
         return low;
     }
 
+    /// The offset after so many records from one on, or [Long#MAX_VALUE] if that takes in all.
+    long endOfFetch(long offset, int count) {
+        int beyond = indexOf(offset) + count;
+        return beyond < records.size() ? records.get(beyond).offset() : Long.MAX_VALUE;
+    }
+
+    public long bytesBetween(long from, long to) {
+        long bytes = 0;
+        for (int index = indexOf(from);
+                index < records.size() && records.get(index).offset() < to;
+                index++) {
+            bytes += records.get(index).payload().bytes();
+        }
+        return bytes;
+    }
+
     /// Runs a fetch once more when the partition has changed.
     void park(Runnable fetch) {
         waitingFetches.add(fetch);

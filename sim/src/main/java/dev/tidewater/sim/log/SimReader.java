@@ -73,10 +73,14 @@ final class SimReader implements LogReader {
         } else {
             long reported = Math.max(Math.min(fetchedTo, end), log.brokers.reportedEnd(partition, end));
             List<Stored> life = partition.life();
-            int beyond = partition.indexOf(fetchedTo) + log.brokers.batchRecords();
-            long to = beyond < life.size() ? Math.min(life.get(beyond).offset(), reported) : reported;
+            long to = Math.min(partition.endOfFetch(fetchedTo, log.brokers.batchRecords()), reported);
             Landmark last = to > fetchedTo ? partition.landmarkAt(to - 1) : null;
-            log.reply(partition, this::onTimeout, () -> onFetched(life, to, last, reported));
+            log.replyWith(
+                    partition,
+                    isolation,
+                    partition.bytesBetween(fetchedTo, to),
+                    this::onTimeout,
+                    () -> onFetched(life, to, last, reported));
         }
     }
 

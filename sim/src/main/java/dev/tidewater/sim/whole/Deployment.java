@@ -21,6 +21,7 @@ import dev.tidewater.sim.fault.Fault;
 import dev.tidewater.sim.fault.Nemesis;
 import dev.tidewater.sim.invariant.Ledgers;
 import dev.tidewater.sim.invariant.Standing;
+import dev.tidewater.sim.log.Trios;
 import dev.tidewater.sim.state.RealStore;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Scheduler;
@@ -36,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// The job as its operator knows it, through all the clusters that run it in turn, and the faults that strike those.
 final class Deployment implements AutoCloseable {
@@ -46,6 +48,7 @@ final class Deployment implements AutoCloseable {
     private final Dice dice;
     private final List<Fault> faults;
     private final Map<Cluster, Nemesis> nemeses = new LinkedHashMap<>();
+    private @Nullable Trios trios;
     private final List<Resizer> resizers = new ArrayList<>();
     private final Set<Integer> deleted = new HashSet<>();
 
@@ -212,6 +215,11 @@ final class Deployment implements AutoCloseable {
         scheduler.note(() -> "WHOLE " + story);
     }
 
+    void setTrios(Trios given) {
+        trios = given;
+        root.world().brokers().setTrios(given);
+    }
+
     /// Has faults strike the job and any successor for a while, and ends them.
     void suffer() {
         long durationNs = dice.scale(300, 6_000) * MS;
@@ -222,6 +230,9 @@ final class Deployment implements AutoCloseable {
                 .map(nemeses::get)
                 .toList();
         striking.forEach(nemesis -> nemesis.start(durationNs));
+        if (trios != null) {
+            trios.startSpells(durationNs);
+        }
         pass(durationNs);
         striking.forEach(Nemesis::relent);
     }

@@ -21,6 +21,7 @@ import dev.tidewater.sim.fault.Fault;
 import dev.tidewater.sim.fault.Operator;
 import dev.tidewater.sim.fault.Sleeps;
 import dev.tidewater.sim.log.SimPartition;
+import dev.tidewater.sim.log.Trios;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Machine;
 import dev.tidewater.sim.world.Scheduler;
@@ -47,6 +48,9 @@ import org.jspecify.annotations.Nullable;
 public final class WholeRun {
     /// The seeds from this one on are of this kind.
     public static final long FIRST_SEED = 1_000_000_000;
+
+    /// From this seed on, the brokers have queues, and slow spells beside the other faults.
+    public static final long FIRST_WITH_TRIOS = 1_500_000_000;
 
     /// The reference goes by the true time, and no input can make a restored job's first checkpoint again.
     private static final Set<Fault> LEFT_OUT = Set.of(
@@ -98,6 +102,9 @@ public final class WholeRun {
                 .formatted(events, faults, partitioning, world.layout().spec(), setup));
         producers = new Producers(world, dice.split(), partitioning == Partitioning.JAVA);
         job = new Deployment(world, dice.split(), faults);
+        if (seed >= FIRST_WITH_TRIOS) {
+            job.setTrios(new Trios(world.layout(), scheduler, new Dice(-seed).split()));
+        }
         sinceStart = new Accident(job, dice);
     }
 

@@ -1,5 +1,7 @@
 package dev.tidewater.core.coordinator.lanes;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.core.ledger.LedgerReader;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.model.LaneId;
@@ -35,12 +37,18 @@ final class TakeoverLog {
             }
             case LedgerRecord.Fenced fenced
             when evictedMs.containsKey(fenced.writer()) -> {
-                long sinceMs = evictedMs.remove(fenced.writer());
+                long sinceMs = requireNonNull(
+                        fenced.sinksOnly() ? evictedMs.get(fenced.writer()) : evictedMs.remove(fenced.writer()));
                 lastEvictedMs = bins > 0 ? sinceMs : lastEvictedMs;
-                log("writer " + fenced.writer() + " is fenced", atMs - sinceMs);
+                log(
+                        "writer " + fenced.writer() + " is fenced "
+                                + (fenced.sinksOnly() ? "on the sinks" : "everywhere"),
+                        atMs - sinceMs);
             }
             case LedgerRecord.Scanned _
             when lastEvictedMs != 0 -> log("the sinks are scanned for " + bins + " bins", atMs - lastEvictedMs);
+            case LedgerRecord.Witnessed _
+            when lastEvictedMs != 0 -> log("the exchanges are scanned for " + bins + " bins", atMs - lastEvictedMs);
             default -> {}
         }
     }

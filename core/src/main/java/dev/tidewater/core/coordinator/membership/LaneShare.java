@@ -5,7 +5,7 @@ import dev.tidewater.core.model.BinSet;
 /// What one writer holds in one lane.
 ///
 /// @param pinned the bins that it follows or has a tenure in
-/// @param tenured those in which it has a tenure that has not ended
+/// @param tenured those in which it has a tenure that has not ended, or of which it is an open sender
 /// @param head those in which its tenure is the oldest, so that it alone may send
 /// @param newest those that will end up with it
 public record LaneShare(BinSet pinned, BinSet tenured, BinSet head, BinSet newest) {

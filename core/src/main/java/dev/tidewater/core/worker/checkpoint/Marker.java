@@ -8,8 +8,10 @@ import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Mark;
 import dev.tidewater.core.ledger.Marks;
+import dev.tidewater.core.ledger.OpenSenders;
 import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.worker.context.ControlAppender;
@@ -24,6 +26,8 @@ import dev.tidewater.core.worker.output.Outlet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -261,7 +265,8 @@ public final class Marker {
                                 cursor.position(),
                                 context.presentMs(),
                                 notBehindLedger(sinkEnds, holdings),
-                                reachedMs(cursor)),
+                                reachedMs(cursor),
+                                exchangeOffsets()),
                         holdings.stream().flatMap(this::progressOf).toList());
                 records.add(new LedgerRecord.Marked(context.writer().id(), ledger.generation(), mark));
             } else {
@@ -271,6 +276,26 @@ public final class Marker {
         endTurn();
         unchanged.forEach(holding -> unmarked.remove(holding.number));
         return records.isEmpty() ? rest(nowMs) : new Sending(records, outlet.barrier());
+    }
+
+    /// It goes by the answers to this writer's own appends. Asking would cost a request to each of those brokers.
+    private Map<Integer, List<Long>> exchangeOffsets() {
+        Map<Integer, List<Long>> offsets = new TreeMap<>();
+        for (Channel channel : stage.channels()) {
+            if (channel instanceof Channel.Exchange(int to) && ledger.format() >= OpenSenders.FORMAT) {
+                Stage exchange = context.layout().stage(to);
+                offsets.put(
+                        to,
+                        IntStream.range(0, exchange.lanes())
+                                .mapToObj(index -> context.log()
+                                        .appender(exchange.partition(index))
+                                        .lastAcknowledged()
+                                        .map(last -> last.offset() + 1)
+                                        .orElse(0L))
+                                .toList());
+            }
+        }
+        return offsets;
     }
 
     private long reachedMs(Cursor cursor) {

@@ -20,21 +20,21 @@ public final class ReplayCheck {
         DIFFERENT
     }
 
-    /// The one that waits.
-    public final Ownership tenure;
-
-    public final Cut cut;
-    private final List<Cut.Witness> all = new ArrayList<>();
+    private final List<Cut.Witness> all;
     private final List<Cut.Witness> open = new ArrayList<>();
     private boolean differs;
 
-    /// Forwards are copies, which no job code computes.
+    public ReplayCheck(List<Cut.Witness> places) {
+        all = places;
+        restart();
+    }
+
+    /// Where a copy can be compared with a cut. Forwards are copies, which no job code computes.
     ///
     /// @param mayLackInput whether the cut may count the output of lost input that the copy has not had. New output
     ///     would then pass for repeats, so counts are compared even where there is no digest.
-    public ReplayCheck(Ownership tenure, List<Channel> channels, boolean mayLackInput) {
-        this.tenure = tenure;
-        this.cut = tenure.start();
+    public static List<Cut.Witness> placesOf(Cut cut, List<Channel> channels, boolean mayLackInput) {
+        List<Cut.Witness> all = new ArrayList<>();
         for (int channel = 0; channel < cut.digests().size(); channel++) {
             int digest = cut.digests().get(channel);
             if (digest != 0 && !(channels.get(channel) instanceof Channel.Forward)) {
@@ -44,7 +44,7 @@ public final class ReplayCheck {
             }
         }
         all.addAll(cut.witnesses());
-        restart();
+        return all;
     }
 
     /// For a new copy of the bin.

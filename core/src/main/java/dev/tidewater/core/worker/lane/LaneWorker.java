@@ -242,6 +242,16 @@ public final class LaneWorker implements AutoCloseable {
         return Math.min(cursor.frontierMs(channel), tenures.awaitedMs());
     }
 
+    /// Those of a cursor's sending bins whose records go to the exchanges as they are produced.
+    public BinSet sendingToExchanges(Cursor cursor) {
+        return tenures.sendingToExchanges(cursor.sending());
+    }
+
+    /// See [Tenures#isHandingOver].
+    public boolean isHandingOver() {
+        return tenures.isHandingOver();
+    }
+
     /// The cursors that have appended the copies of all misplaced records before them. Forwards leave as they are read,
     /// with the lane's time then. A declared source's lane has none, but counts for the sake of lanes that begin
     /// the declaration later.
@@ -497,6 +507,7 @@ public final class LaneWorker implements AutoCloseable {
     /// Whether it has nothing to do until the ledger names this writer again.
     public boolean isIdle() {
         return holdings().isEmpty()
+                && !tenures.isHandingOver()
                 && !outlet.hasBacklogOver(0)
                 && !doubted.isComparing()
                 && confirmation.isIdle()

@@ -151,7 +151,8 @@ public final class Rejecter implements AutoCloseable {
                         .filter(suspect -> suspect.id.equals(retry.input()) && !suspect.isStuck())
                         .forEach(Suspect::retry);
             case LedgerRecord.Resumed _ -> onInformed();
-            case LedgerRecord.Released _, LedgerRecord.Scanned _ -> sentCheck.onSuccession(lastRecordMs);
+            case LedgerRecord.Released _, LedgerRecord.Scanned _, LedgerRecord.Witnessed _ ->
+                sentCheck.onSuccession(lastRecordMs);
             default -> {}
         }
     }

@@ -38,7 +38,8 @@ final class SentCheck implements AutoCloseable {
     /// For each lane of an exchange, the last one that found nothing.
     private final Map<LaneId, ExchangeScan> latestScans = new HashMap<>();
 
-    /// When the lane's latest tenure began, by the log's clock, or some time after that.
+    /// When the lane's latest tenure began or had its open senders settled, by the log's clock, or some time after
+    /// that.
     private long successionMs;
 
     /// Null until a suspect has needed it.
@@ -52,7 +53,7 @@ final class SentCheck implements AutoCloseable {
         this.runner = runner;
     }
 
-    /// Notes that tenures may have begun by this time.
+    /// Notes that earlier owners may have sent until this time.
     void onSuccession(long timeMs) {
         successionMs = Math.max(successionMs, timeMs);
     }
@@ -92,7 +93,7 @@ final class SentCheck implements AutoCloseable {
         if (last != null && last.standing() != null && last.standing().mayHaveAnswered(suspect.id)) {
             return Answer.SENT;
         }
-        if (doubted != null && !doubted.isOver()) {
+        if (ownership.exchanges() == Ownership.Exchanges.UNKNOWN || (doubted != null && !doubted.isOver())) {
             return Answer.NOT_KNOWN_YET;
         }
         if (timeMs > successionMs + Log.SKEW_MS) {

@@ -1,0 +1,47 @@
+package dev.tidewater.core.ledger;
+
+import dev.tidewater.core.model.Channel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+
+/// Works out the exchanges' part of a bin's [Cut] while it has [OpenSenders]. The records about that part come in any
+/// order, so each only adds to it: an exchange's ordinal counts what is known to be acknowledged.
+record ExchangeCuts(List<Channel> channels) {
+    /// The cut after a release whose exchange records are not all acknowledged. Followers keep nothing that a mark
+    /// counts, so a successor may have to send again from there. It compares digests once it knows that.
+    Cut afterOpenRelease(Cut before, Cut released, IntToLongFunction marked) {
+        List<Long> ordinals = new ArrayList<>(released.ordinals());
+        List<Integer> digests = new ArrayList<>(released.digests());
+        exchanges().forEach(channel -> {
+            boolean hasSent =
+                    released.ordinals().get(channel) > before.ordinals().get(channel);
+            ordinals.set(channel, Math.max(before.ordinals().get(channel), marked.applyAsLong(channel)));
+            digests.set(
+                    channel,
+                    hasSent || ordinals.get(channel) > before.ordinals().get(channel)
+                            ? 0
+                            : before.digests().get(channel));
+        });
+        return released.withOutput(ordinals, digests, before.witnesses());
+    }
+
+    /// The first cut, with the other's count and digest for each exchange where that one knows more.
+    Cut raised(Cut cut, Cut other) {
+        List<Long> ordinals = new ArrayList<>(cut.ordinals());
+        List<Integer> digests = new ArrayList<>(cut.digests());
+        exchanges().forEach(channel -> {
+            long count = other.ordinals().get(channel);
+            if (count > ordinals.get(channel) || (count == ordinals.get(channel) && digests.get(channel) == 0)) {
+                ordinals.set(channel, count);
+                digests.set(channel, other.digests().get(channel));
+            }
+        });
+        return cut.withOutput(ordinals, digests, cut.witnesses());
+    }
+
+    private IntStream exchanges() {
+        return IntStream.range(0, channels.size()).filter(channel -> channels.get(channel) instanceof Channel.Exchange);
+    }
+}
