@@ -1,12 +1,14 @@
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.RetriableException;
 
 /// `java Topics.java BROKERS ...` does one of these:
 ///
 /// - `brokers N` fails unless so many have registered.
 /// - `bridged LANES` makes the fleet's input as a team would have, for a bridge to read.
-/// - `lanes` prints the brokers of each lane's input as JSON, with its preferred leader first.
+/// - `lanes` waits for the input, and prints the brokers of each of its lanes as JSON, with its preferred leader first.
 void main(String[] args) throws Exception {
     String input = "fleet.telemetry";
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", args[0], "retry.backoff.max.ms", "200"))) {
@@ -24,10 +26,23 @@ void main(String[] args) throws Exception {
                     admin.createTopics(List.of(topic)).all().get();
                 }
             }
-            case "lanes" -> IO.println(admin.describeTopics(List.of(input)).allTopicNames().get().get(input).partitions().stream()
+            case "lanes" -> IO.println(awaitTopic(admin, input).partitions().stream()
                     .map(lane -> lane.replicas().stream().map(Node::id).toList())
                     .toList());
             default -> throw new IllegalArgumentException(args[1]);
+        }
+    }
+}
+
+TopicDescription awaitTopic(Admin admin, String name) throws Exception {
+    while (true) {
+        try {
+            return admin.describeTopics(List.of(name)).allTopicNames().get().get(name);
+        } catch (ExecutionException e) {
+            if (!(e.getCause() instanceof RetriableException)) {
+                throw e;
+            }
+            Thread.sleep(2000);
         }
     }
 }

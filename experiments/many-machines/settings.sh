@@ -51,7 +51,7 @@ default CHECKER_HEAP 2500m
 default SCRIPT "steady:30 drain:60 return:40 pause:20 kill:20 slow-worker:30 slow-broker:30 rush:90 loss:40"
 default WARM_UP 30
 # The seconds that a step may take to reach every machine and start its programs.
-default LEAD $((15 + (${#brokers[@]} + ${#machines[@]}) / 20))
+default LEAD $((15 + 5 * sharing + (${#brokers[@]} + ${#machines[@]}) / 20))
 # After so many seconds, `prepare` and `verify` give up.
 default PATIENCE 540
 # With 1, each machine's clock is set to the last coordinator's. That makes the times of alerts and windows, and a score's

@@ -33,6 +33,10 @@ prepare() {
         echo "Running after $SECONDS s."
         retry tidewater load --floor --duration 0s
     fi
+    if among "${brokers[@]}"; then
+        timeout "$PATIENCE" "${small_java[@]}" "$here/Topics.java" "$bootstrap" lanes >"$LOGS/lanes.json" 2>"$LOGS/lanes.log" ||
+            fail "The lanes' brokers are unknown: $(head -n 1 "$LOGS/lanes.log")"
+    fi
     among "${clients[@]}" || return 0
     retry status_has .running
     load $((PATIENCE - SECONDS)) --prefill --duration 0s --patience 3m || fail "The prefill failed: $(tail -n 2 "$LOGS/load.log")"
@@ -81,7 +85,6 @@ observe() {
     if among "${brokers[@]}" "${clients[@]}"; then python clock follow "$timekeeper" $to "$SET_CLOCKS" >"$LOGS/offsets.jsonl" & fi
     if index=$(place "${brokers[@]}"); then
         "${small_java[@]}" "$here/BrokerRequests.java" "$(cat "$DIR/broker-$index.pid")" $to >"$LOGS/requests.jsonl" &
-        timeout "$LEAD" "${small_java[@]}" "$here/Topics.java" "$bootstrap" lanes >"$LOGS/lanes.json"
     fi
     if index=$(place "${clients[@]}"); then
         python clock trips "${brokers[index % ${#brokers[@]}]}" $to >"$LOGS/trips.jsonl" &
