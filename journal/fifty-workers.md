@@ -3,7 +3,7 @@
 **Problem.** The one run on 400 machines had a p99 of 223 ms against a floor of 43. Its causes had been inferred, not traced. So
 `experiments/many-machines` got a floor whose relays run on the workers' machines, and a record of each second: threads, stolen time,
 disk writes, JVM pauses and the brokers' requests. We then went from 8 workers to 20 and 52, each of two cores, 5,000 events/s and 277 MB,
-with one standby. The results that stand are on [the scaling page](../docs/scaling.md).
+with one standby. The last runs are [below](#the-last-runs-in-full).
 
 **Every row here is one run,** and the floor moved between 35 and 57 ms on the same machines as their hosts' load changed. So we went by
 counts, and by which seconds were slow. Runs with 20 workers only counted their scores. Those after the second had totals combined
@@ -122,6 +122,48 @@ It was not run a second time. What we would try next, first with 52 workers and 
 - A window for each broker.
 
 The simulated leader takes 0.32 cores with 400 workers and their standbys, and 0.39 in a drain (`sim/scale 400`). Without standbys it had taken 0.08.
+
+## The last runs in full
+
+Two runs had 52 workers at 9aa4c56, and one had 400 at 727026f. Latencies are in ms.
+
+| | 52 workers | 400 | Target |
+|---|--:|--:|--:|
+| Events/s; vehicles | 260,000; 520,000 | 2M; 4M | |
+| State | 14 GB | 111 GB | |
+| Lanes, each with a broker; machines of the store | 13; 4 | 100; 31 | |
+| Floor p99 | 41; 37 | 50 | |
+| Scores p50 | 22; 20 | 29 | |
+| **Scores p99, steady** | 47; 40 | **119** | 50, or 1.3x the floor |
+| **Draining a tenth of the workers** | 43; 45 | 131 | 1.25x steady |
+| The moved keys' p99 | 44; 49 | 125 | 2x steady |
+| The drain's worst second; its max | **61; 112**; **152; 145** | **301**; **514** | 50; 100 |
+| The drain took, s | 26; **35** | **58** | 30 |
+| Alerts p99, steady | **143; 166** | **549** | 3x the floor |
+| Vehicle windows p99, steady | **344; 373** | **1,780** | 250 |
+| Fleet windows | **485; 514** | **1,900** | 250 |
+| Longest wait for a score, s: a worker paused in a move | **1.6**; 1.3 | **3.7** | 1.5 |
+| One killed | 0.9; **1.1** | **2.9** | 1 |
+| 5% killed, some with their standbys | 8.1; **13.5** | 6.7 | 10 |
+| Requests to Kafka a second, in thousands | 37; 41 | 235 | |
+| The floor's | 30; 33 | 201 | |
+| Brokers busy; workers | 50%; 32% | 48%; 27% | |
+| The leader's cores, steady | 0.7; 0.8 | 1.4 | |
+| Healthy workers evicted | 0 | 0 | |
+| Inputs checked against the reference | 65M each | 540M | |
+
+Misses are in bold. At 400, the twelve brokers that lead an exchange's lanes take four times the appends of the others, and the lanes that share them are slow.
+A quarter of the load machines saw a p99 of 52 ms or less, and the worst 236. [Four hundred](#four-hundred) has the trace.
+New jobs give exchanges [brokers of their own](../docs/kafka.md#replicas), which these runs lacked.
+
+**Method.** The mode is `replicated`, with one standby and one thread for each worker. The machines are shared AMD EPYC VMs with 4 GiB for each core: two cores for a
+worker, four for a broker, and two for each machine of the store (Garage, one copy) and of the load. The load uses Tidewater's producer and Kafka's consumer.
+Traffic goes through tunnels that use the same cores, and a round trip takes 2 to 3 ms, so a real network would do better.
+With 400, hosts took over 5% of the time of 14 brokers and 10 workers in the steady phase, though of none in a test just before.
+
+The floor comes first, for 15 s after a warm-up, with a relay on each worker's machine. After 30 s of warm-up the steady phase is 30 s, and the drain's 60 s, or 80 with 400.
+The faults come during and after a second move, which gives the drained workers their share back. Each load machine times the scores of the lanes that it feeds, on its own clock.
+Alerts and windows involve two clocks, which were not compared in these runs. On other such machines they were within 10 ms.
 
 ## Left
 

@@ -8,7 +8,7 @@ import org.apache.kafka.common.errors.RetriableException;
 ///
 /// - `brokers N` fails unless so many have registered.
 /// - `bridged LANES` makes the fleet's input as a team would have, for a bridge to read.
-/// - `lanes` waits for the input, and prints the brokers of each of its lanes as JSON, with its preferred leader first.
+/// - `replicas TOPIC` waits for a topic, and prints the brokers of each partition as JSON, with its preferred leader first.
 void main(String[] args) throws Exception {
     String input = "fleet.telemetry";
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", args[0], "retry.backoff.max.ms", "200"))) {
@@ -26,8 +26,8 @@ void main(String[] args) throws Exception {
                     admin.createTopics(List.of(topic)).all().get();
                 }
             }
-            case "lanes" -> IO.println(awaitTopic(admin, input).partitions().stream()
-                    .map(lane -> lane.replicas().stream().map(Node::id).toList())
+            case "replicas" -> IO.println(awaitTopic(admin, args[2]).partitions().stream()
+                    .map(partition -> partition.replicas().stream().map(Node::id).toList())
                     .toList());
             default -> throw new IllegalArgumentException(args[1]);
         }

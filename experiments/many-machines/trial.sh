@@ -19,6 +19,12 @@ until_second() { echo $((zero + $1 - EPOCHSECONDS)); }
 keeps_time() { [ "$HOST" = "$timekeeper" ]; }
 serve_clock() { end clock && launch clock python3 -B "$here/clock.py" serve "$1"; }
 
+# Prints the brokers of each of its partitions.
+await_topic() {
+    timeout $((PATIENCE > SECONDS ? PATIENCE - SECONDS : 1)) "${small_java[@]}" "$here/Topics.java" "$bootstrap" replicas "$1" 2>"$LOGS/topics.log" ||
+        fail "$1 did not appear. $(head -n 1 "$LOGS/topics.log")"
+}
+
 prepare() {
     read_script
     rm -f "$RESULTS"/{digest.json.xz,logs.txt.xz}
@@ -29,14 +35,12 @@ prepare() {
     if [ "$SET_CLOCKS" = 1 ] && ! keeps_time; then python clock set "$timekeeper" "$PATIENCE" || fail "The clock was not set."; fi
     start
     if directs; then
+        retry tidewater load --floor --duration 0s
         retry status_has ".running and (.workers | length) == $workers"
         echo "Running after $SECONDS s."
-        retry tidewater load --floor --duration 0s
     fi
-    if among "${brokers[@]}"; then
-        timeout "$PATIENCE" "${small_java[@]}" "$here/Topics.java" "$bootstrap" lanes >"$LOGS/lanes.json" 2>"$LOGS/lanes.log" ||
-            fail "The lanes' brokers are unknown: $(head -n 1 "$LOGS/lanes.log")"
-    fi
+    if among "${brokers[@]}"; then await_topic fleet.telemetry >"$LOGS/lanes.json"; fi
+    if among "${machines[@]}"; then await_topic fleet.floor.out >/dev/null && start_relays; fi
     among "${clients[@]}" || return 0
     retry status_has .running
     load $((PATIENCE - SECONDS)) --prefill --duration 0s --patience 3m || fail "The prefill failed: $(tail -n 2 "$LOGS/load.log")"
@@ -45,13 +49,17 @@ prepare() {
     echo "Prefilled after $SECONDS s."
 }
 
-# A bare relay stands in for each worker, on its machine.
-floor() {
+# A bare relay stands in for each worker, on its machine. It copies only what comes after its start, so it is started a step early.
+start_relays() {
     local index
     for index in $(own_workers); do
         JAVA_TOOL_OPTIONS="-Xms256m -Xmx256m -XX:+AlwaysPreTouch" launch "relay-$index" "$KIT/$BUILD/bin/tidewater" \
-            load relay --config "$DIR/fleet.conf" --shard "$index/$workers" --duration 10m
+            load relay --config "$DIR/fleet.conf" --shard "$index/$workers" --duration 1d
     done
+}
+
+floor() {
+    local index
     load "$(until_second 0)" --floor --no-relay --start-at $((zero + FLOOR_LOAD)) --duration $((FLOOR_TO - FLOOR_LOAD))s \
         --patience 4s --log "$LOGS/floor.hlog" >"$LOGS/floor.txt"
     at $((FLOOR_TO + 7))
@@ -127,6 +135,8 @@ measure() {
     if keeps_time; then serve_clock $(((EPOCHSECONDS + LEAD - FLOOR_LOAD + 9) / 10 * 10)); fi
     zero=$(python clock zero "$timekeeper" 60) || fail "The run has begun without this machine, or not at all."
     describe >"$LOGS/about.json"
+    # A second measurement of one cluster has no relays yet.
+    compgen -G "$DIR/relay-*.pid" >/dev/null || start_relays
     floor &
     run &
     loading=$!
