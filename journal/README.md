@@ -96,6 +96,7 @@ row. *Correctness* marks a choice that was made for right results and not for sp
 | [An overloaded store](slow-store.md) | Fewer and larger requests, and checkpoints that give way | Not measured alone. The longest wait fell from 103-146 s to 32-59. One queue has since replaced two of its parts. |
 | [Sharing the store between its uses](store-queue.md) | One queue, with shares of what is in flight | Not measured. |
 | [Where the time goes at full size](where-the-time-goes.md) | Changing how machines wait for each other, before making them compute less | It measures 0.6.0 on 400 workers. Writers were idle for 80% of the time, and a typical alert took 1.2 s. |
+| [One tool for large runs](one-tool-for-large-runs.md) | Roles by how late machines wake, racks for distant brokers, one clock, and a check that stops nothing | The last large run had a slow trio, late loads and 22 unchecked lanes. The tool has only been rehearsed on one machine. |
 | [Takeovers from S3 on one core](takeovers-at-scale.md) | Reads without the SDK's `getObject`. Three other changes were taken out. | A read takes 0.5 ms of CPU against 1.1 to 1.3. Only standbys met 3 s. |
 | [From 10 to 400 machines](scaling.md) | Paced bursts, and few readers for each lane of an exchange | Four readers, with twice the lanes, took p99 at 50 workers from 307 to 80 ms. Its `Scout` was [removed](backlogs.md). |
 | [Fifty workers, and 400 again](fifty-workers.md) | Fewer ticks, small indexes for Kafka's segments, pacing by mean round trips, and a new checkpoint before a move | Ticks fell from 283 a second in a lane to 17-42, and a drain's peak traffic from 18 times steady to 6. 400 workers still missed: 119 ms against a floor of 50. |
