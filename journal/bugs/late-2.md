@@ -6,7 +6,6 @@
 - **Cause.** Kafka answers a fetch from the first batch that ends at or after the asked offset, which was the bad one. It then notes that batch's offset as the follower's place, and not the offset that the follower asked for.
   So both followers seemed to be at 4,096, and every append counted as replicated. The followers refused the batch and stopped fetching, but stay in sync for 3 s.
 - **When it can happen.** The bad batch must lie between the log's end and the index entry before that, and the patrol must not have reached it yet.
-- **What would end it.** `LogSegment.read` would have to give the lesser of the batch's offset and the asked one. We tried that as a `KafkaPatch` of one instruction, which replaces the read of `LogOffsetPosition.offset` there, and the test below then passed. It was not run on a cluster.
-  **It is not in this release,** because Tidewater's brokers get no new patches of Kafka's classes, apart from those for lanes-1 and clocks-3. That decision should be reopened for this bug.
+- **Fix.** `FollowerPlaces` has `LogSegment.read` give the lesser of the batch's offset and the asked one, so no follower counts as further than it asked. It replaces one instruction. By its source, a stock Kafka has the same fault.
 - **Without a patch.** We found no way. If the leader keeps its place, the patrol stops it and sets the only copy of those records aside.
-- **Test.** `OpenBrokerBugsTest.aBadBatchMakesNoFollowerSeemFurtherThanItIs`, which is expected to fail. `bad-batch` is unchanged, and fails when leadership moves in time.
+- **Tests.** `FollowerPlacesTest`, and `bad-batch`.

@@ -41,6 +41,7 @@ public final class IndexLookups {
     static void install() throws IOException, IllegalAccessException {
         KafkaPatch.install(
                 "LogSegment",
+                FollowerPlaces.PATCH,
                 IndexAppends.OFFSETS,
                 IndexAppends.TIMES,
                 IndexAppends.LAST_TIME,

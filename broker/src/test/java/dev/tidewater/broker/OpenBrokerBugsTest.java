@@ -34,12 +34,6 @@ class OpenBrokerBugsTest {
     }
 
     @Test
-    @KnownBug(id = "late-2", failsWith = "how far the leader takes the follower to be")
-    void aBadBatchMakesNoFollowerSeemFurtherThanItIs() throws Exception {
-        PatchedJvm.assertPasses(PatchedLeader.class, dir.toString());
-    }
-
-    @Test
     @KnownBug(id = "J-17", failsWith = "the id after the disk was put back")
     void aKafkaThatIsPutBackHandsOutNoProducerIdAgain(@TempDir Path backup) throws Exception {
         try (LocalBrokers brokers = LocalBrokers.start(dir, 1)) {
@@ -78,31 +72,7 @@ class OpenBrokerBugsTest {
         }
     }
 
-    static final class PatchedLeader {
-        private PatchedLeader() {}
-
-        public static void main(String[] args) throws Exception {
-            BrokerMain.patchKafka();
-            Reads.checkFollower(Path.of(args[0], "events-0"));
-        }
-    }
-
     private static final class Reads {
-        /// A leader acknowledges all records before the place that a follower's fetch is answered with.
-        static void checkFollower(Path folder) throws IOException {
-            try (UnifiedLog log = BareLog.open(folder, Map.of())) {
-                for (int batch = 0; batch < 2; batch++) {
-                    log.appendAsLeader(MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1])), 0);
-                }
-                try (var file = new RandomAccessFile(log.activeSegment().log().file(), "rw")) {
-                    file.writeLong(64);
-                }
-                assertThat(log.read(1, 1_000, FetchIsolation.LOG_END, true).fetchOffsetMetadata.messageOffset)
-                        .as("how far the leader takes the follower to be")
-                        .isLessThanOrEqualTo(1);
-            }
-        }
-
         static void check(Path folder) throws IOException {
             try (UnifiedLog log = BareLog.open(folder, Map.of())) {
                 log.appendAsLeader(MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1])), 0);
