@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 /// committed is on most of their disks, so the broker knows it once it has applied as much as the longest of those has.
 final class Freshness {
     private static final Duration INTERVAL = Duration.ofMillis(200);
+    /// The controllers write a record every 500 ms, and depose a broker that they have not heard from for 2 s.
+    private static final Duration LONGEST_SILENCE = Duration.ofSeconds(2);
 
     /// No metadata from `end` on had been committed at `askedNs`.
     private record Bound(long askedNs, long end) {}
@@ -21,15 +23,24 @@ final class Freshness {
     private final int voters;
     private final Supplier<Collection<Report>> reports;
     private final LongSupplier appliedEnd;
+    private final LongSupplier clockNs;
     private final AtomicBoolean isWanted = new AtomicBoolean();
     private @Nullable Bound awaited;
     private volatile long provenNs = System.nanoTime();
+    private long seenEnd;
+    /// When the applied metadata was last seen to grow, and when it did so before that.
+    private volatile long grownNs;
+
+    private volatile long grownBeforeNs;
 
     /// @param reports asks the controllers
-    Freshness(int voters, Supplier<Collection<Report>> reports, LongSupplier appliedEnd) {
+    Freshness(int voters, Supplier<Collection<Report>> reports, LongSupplier appliedEnd, LongSupplier clockNs) {
         this.voters = voters;
         this.reports = reports;
         this.appliedEnd = appliedEnd;
+        this.clockNs = clockNs;
+        this.grownNs = clockNs.getAsLong() - 2 * LONGEST_SILENCE.toNanos();
+        this.grownBeforeNs = grownNs;
     }
 
     static Freshness start(Members members) {
@@ -37,7 +48,8 @@ final class Freshness {
                 members.voters(),
                 () -> Poll.each(members.voterIds(), id -> members.peer(id).report())
                         .values(),
-                Freshness::kafkasAppliedEnd);
+                Freshness::kafkasAppliedEnd,
+                System::nanoTime);
         Routine.start("tidewater-freshness", INTERVAL, freshness::look);
         return freshness;
     }
@@ -51,7 +63,23 @@ final class Freshness {
         return isProven;
     }
 
+    long nowNs() {
+        return clockNs.getAsLong();
+    }
+
+    /// Whether metadata keeps coming, so that this broker has probably not been deposed unawares. One growth does not
+    /// count, since it may have been under way when the broker was paused.
+    boolean isInTouch() {
+        return nowNs() - grownBeforeNs < LONGEST_SILENCE.toNanos();
+    }
+
     void look() {
+        long applied = appliedEnd.getAsLong();
+        if (applied > seenEnd) {
+            seenEnd = applied;
+            grownBeforeNs = grownNs;
+            grownNs = nowNs();
+        }
         if (awaited == null && isWanted.getAndSet(false)) {
             long askedNs = System.nanoTime();
             long[] ends = reports.get().stream()

@@ -9,12 +9,10 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.storage.internals.log.ProducerStateEntry;
 import org.apache.kafka.storage.internals.log.RecordValidationException;
-import org.jspecify.annotations.Nullable;
 
 /// Has Kafka answer a batch that is out of sequence with "not the leader".
 ///
@@ -31,10 +29,6 @@ public final class SequenceGaps {
     private static final ClassDesc APPEND = KafkaPatch.type("ProducerAppendInfo");
     private static final ClassDesc PARTITION = ClassDesc.of(TopicPartition.class.getName());
     private static final ClassDesc LOGGED = KafkaPatch.type("ProducerStateEntry");
-
-    private record Sources(Disk disk, Freshness freshness) {}
-
-    private static volatile @Nullable Sources sources;
 
     private SequenceGaps() {}
 
@@ -60,11 +54,6 @@ public final class SequenceGaps {
                                 .athrow()));
     }
 
-    /// It comes before Kafka starts.
-    static void consult(Disk disk, Freshness freshness) {
-        sources = new Sources(disk, freshness);
-    }
-
     /// Kafka throws this in place of `gap`. The wrapper has it send the message along, by whose first word Tidewater's
     /// own writer knows the true reason.
     ///
@@ -77,23 +66,13 @@ public final class SequenceGaps {
             short epoch,
             int sequence) {
         // A batch from before the log's last one may be in the log, which remembers only five.
-        boolean isAhead = epoch > logged.producerEpoch() || FirstBatches.isLater(sequence, lastSequence);
-        if (FirstBatches.repeats(logged.producerId(), partition, epoch, sequence)
-                .anyMatch(repeat -> repeat.isTransactional() || (isAhead && hasLedSince(repeat, partition)))) {
+        boolean isAhead = epoch > logged.producerEpoch() || UnloggedBatches.isLater(sequence, lastSequence);
+        if (UnloggedBatches.repeats(logged.producerId(), partition, epoch, sequence)
+                .anyMatch(
+                        repeat -> repeat.isTransactional() || (isAhead && Leadership.hasLedSince(repeat, partition)))) {
             return gap;
         }
         return new RecordValidationException(
                 new NotLeaderOrFollowerException(Errors.forException(gap).name() + ": " + gap.getMessage()), List.of());
-    }
-
-    /// Kafka has just checked that this broker leads, by all that it knows.
-    private static boolean hasLedSince(FirstBatches.Repeat repeat, TopicPartition name) {
-        Sources known = sources;
-        return known != null
-                && known.freshness().isAfter(repeat.sinceNs())
-                && (repeat.topicId().equals(Uuid.ZERO_UUID)
-                        || known.disk()
-                                .holds(new Partition(
-                                        name.topic(), repeat.topicId().toString(), name.partition(), List.of())));
     }
 }

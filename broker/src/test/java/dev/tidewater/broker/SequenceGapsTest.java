@@ -70,8 +70,8 @@ class SequenceGapsTest {
         private static void checkIdempotent(UnifiedLog log, Path dir) throws IOException {
             List<Report> reports = new ArrayList<>(List.of(endingAt(10)));
             AtomicLong applied = new AtomicLong(19);
-            Freshness freshness = new Freshness(3, () -> reports, applied::get);
-            SequenceGaps.consult(new Disk(List.of(dir), dir), freshness);
+            Freshness freshness = new Freshness(3, () -> reports, applied::get, System::nanoTime);
+            Leadership.consult(new Disk(List.of(dir), dir), freshness);
             for (int sequence = 0; sequence < 8; sequence++) {
                 append(log, idempotent(sequence));
             }

@@ -1,6 +1,7 @@
 package dev.tidewater.kafka;
 
 import dev.tidewater.core.log.Cost;
+import java.util.List;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
@@ -105,13 +106,18 @@ record Api<R>(ApiKeys key, Class<R> answer, int oldest, int newest) {
         return error.exception() instanceof RetriableException || error == Errors.BROKER_NOT_AVAILABLE;
     }
 
-    /// Tidewater's own brokers give a gap in the sequence another code, for other clients' sake, and name it in the
-    /// message.
+    /// Tidewater's own brokers give a gap in the sequence and an unknown producer another code, for other clients'
+    /// sake, and name the true one in the message.
     static Errors errorOf(PartitionProduceResponse answer) {
-        Errors gap = Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
-        return answer.errorMessage() != null && answer.errorMessage().startsWith(gap.name())
-                ? gap
-                : Errors.forCode(answer.errorCode());
+        String message = answer.errorMessage();
+        if (message != null) {
+            for (Errors named : List.of(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER, Errors.UNKNOWN_PRODUCER_ID)) {
+                if (message.startsWith(named.name())) {
+                    return named;
+                }
+            }
+        }
+        return Errors.forCode(answer.errorCode());
     }
 
     static String describe(Errors error) {

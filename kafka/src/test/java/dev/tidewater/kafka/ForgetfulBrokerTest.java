@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/// One broker that forgets producers long before it closes their connections.
+/// One stock broker that forgets producers long before it closes their connections, and then takes any sequence.
 @Tag("slow")
 class ForgetfulBrokerTest {
     private static Brokers brokers;
@@ -30,6 +30,8 @@ class ForgetfulBrokerTest {
     @BeforeAll
     static void startBroker() {
         brokers = new Brokers(1, Map.of("producer.id.expiration.check.interval.ms", "50"), Map.of());
+        brokers.cluster.kill(0);
+        brokers.cluster.startAsStockKafka(0);
     }
 
     @AfterAll
@@ -142,8 +144,6 @@ class ForgetfulBrokerTest {
                     .isEqualTo(isSentAgain ? List.of("first", "held up") : List.of("first"));
 
             rig.forgetProducers(partition, Duration.ofMillis(100));
-            // Tidewater's own brokers take a forgotten producer's batch only when it comes again.
-            link.deliverLate("held up");
             link.deliverLate("held up");
 
             return rig.readAll(reader, partition, 0);

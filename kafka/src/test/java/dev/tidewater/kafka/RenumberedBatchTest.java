@@ -39,11 +39,11 @@ class RenumberedBatchTest extends OnSharedBrokers {
                 .containsExactly("once", "once");
     }
 
-    /// A partition that has just been added refuses batches until its leader is ready, and so may miss the first.
-    /// That is why Tidewater adds none to a topic that producers write. Its own brokers take the second batch
-    /// only when that comes again.
+    /// A partition that has just been added refuses batches until its leader is ready, and so may miss the first. A
+    /// stock
+    /// Kafka then takes the second in its place, which is why Tidewater adds none to a topic that producers write.
     @Test
-    void aProducersSecondBatchCanTakeThePlaceOfItsFirst() {
+    void aProducersSecondBatchCannotTakeThePlaceOfItsFirst() {
         Partition partition = rig.partition();
         assertThat(rig.readAll(rig.open(), partition, 0)).isEmpty();
         for (int sequence : List.of(1, 1, 0, 1)) {
@@ -54,7 +54,7 @@ class RenumberedBatchTest extends OnSharedBrokers {
         }
         assertThat(rig.readAll(rig.open(), partition, 0))
                 .as("the inputs that a new lane gets")
-                .containsExactly("batch 1");
+                .containsExactly("batch 0", "batch 1");
     }
 
     private void send(Partition partition, MemoryRecords batch) {
