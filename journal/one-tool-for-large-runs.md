@@ -22,3 +22,7 @@ The tool has run only in eleven network namespaces of one overloaded machine, wi
 | New, `tuned`, with short phases | Passed | The load was started 10 s before its time, and sent nothing until 21 s after it. The report called that run whole. Loads now start before the floor, and a phase with under 95% of its rate is flagged. |
 | New, `bridge` | Passed | The look-up of the lanes' brokers ran out of time beside the floor, so no broker was slowed. The report said so, and the look-up moved to `prepare`. |
 | 0.6.0, `defaults`, on the same hosts | Passed | Relays started after the floor's load, so the floor lost scores, as it had in the runs before. A lead of 40 s, for 30, had not mended that. Relays now start in `prepare`. |
+| New, `tuned`, with the whole default script | Passed | The run was whole, with all 389,701 scores. `measure` took 497 s, and the largest digest had 41 KB. The report of 498 copied digests took 4 s. |
+| The same cluster, measured again at twice the rate | Passed | The floor lost 428 scores, and the report said so. A second `measure` starts its own relays, so give it a longer `LEAD` on slow machines. |
+
+`experiments/full-density/run.sh` shares the tool's functions. It was adapted to them, and has not been run since.
