@@ -7,7 +7,7 @@ import java.lang.reflect.Array;
 import java.nio.ByteBuffer;
 import java.util.Set;
 
-/// Stores an array's length and then its elements.
+/// Stores the length of an array of objects, and then its elements.
 record ArrayStorer(Class<?> elementType, Slot element) implements Storer {
     @Override
     public void write(Object array, ByteWriter out, int depth) {

@@ -87,6 +87,9 @@ public final class Fields {
         ByteWriter again = new ByteWriter();
         Object back = read(out.array(), from, length);
         root.write(back, again, 0);
+        if (Arrays.equals(out.array(), from, from + length, again.array(), 0, again.length())) {
+            return;
+        }
         boolean isSame = again.length() == length;
         for (int i = 0; isSame && i < length; i++) {
             byte given = out.array()[from + i];

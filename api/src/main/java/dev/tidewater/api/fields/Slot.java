@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 /// A place for a value or null, after a byte that says which. It exists before its storer, since a type may contain
 /// itself.
 final class Slot {
+    static final byte EMPTY = 0;
+    static final byte FILLED = 1;
+
     private @Nullable Storer storer;
 
     void fill(Storer filling) {
@@ -22,7 +25,7 @@ final class Slot {
     }
 
     void write(@Nullable Object value, ByteWriter out, int depth) {
-        out.putByte(value == null ? 0 : 1);
+        out.putByte(value == null ? EMPTY : FILLED);
         if (value != null) {
             requireNonNull(storer).write(value, out, depth);
         }
@@ -30,7 +33,7 @@ final class Slot {
 
     @Nullable
     Object read(ByteBuffer in, int depth) {
-        return in.get() == 0 ? null : requireNonNull(storer).read(in, depth);
+        return in.get() == EMPTY ? null : requireNonNull(storer).read(in, depth);
     }
 
     Form form(Set<String> seen) {

@@ -68,6 +68,8 @@ final class Storers {
             return isExact ? scalar.exact() : scalar;
         } else if (raw.isEnum()) {
             return new EnumStorer(raw);
+        } else if (raw.isArray() && raw.getComponentType().isPrimitive()) {
+            return new PrimitiveArrayStorer(raw.getComponentType());
         } else if (raw.isArray()) {
             return new ArrayStorer(raw.getComponentType(), slotFor(type.getContentType()));
         } else if (raw == Optional.class) {
