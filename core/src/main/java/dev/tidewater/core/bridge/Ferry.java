@@ -233,7 +233,7 @@ public final class Ferry implements AutoCloseable {
             if (stale != null) {
                 stale.onCopied(merge.positions());
             }
-            if (!clock.goesByArrival()) {
+            if (isLoading || !clock.goesByArrival()) {
                 merge.probe(clock.earliestPresentMs());
                 log.recountPartitions();
             }

@@ -113,6 +113,16 @@ class FerryTest {
         assertThat(copies()).hasSize(records + 1).startsWith(new Copy("misdated", OLD_MS - 1));
     }
 
+    /// An upgrade has made a plain bridge of a keyed table, whose first partition never shows its first rows.
+    @Test
+    void aFirstLoadEndsInArrivalTimeThoughAPartitionLacksItsRows() {
+        ferry = ferryOf(layout.spec().loading(Map.of("in", List.of(3L, 0L, 0L))), Progress.NONE);
+        declared = new Bridging(BridgeTime.arrival());
+        write(1, "later", START_MS);
+        run(5_000);
+        assertThat(copies()).extracting(Copy::key).containsExactly("later");
+    }
+
     @Test
     void fewRecordsOfAnOrderlyHistoryWaitAtOnce() {
         IntStream.range(0, 30_000).forEach(i -> write(i % 3, "r", OLD_MS + 1_000L * i));
@@ -760,6 +770,10 @@ class FerryTest {
 
     private Ferry olderJobsFerry(Progress start) {
         JobSpec spec = new JobSpec(1, 1, 1, 1, "secret", layout.spec().startOffsets(), Formats.FOURTH);
+        return ferryOf(spec, start);
+    }
+
+    private Ferry ferryOf(JobSpec spec, Progress start) {
         return new Ferry(
                 log,
                 new Layout(layout.graph(), spec),
