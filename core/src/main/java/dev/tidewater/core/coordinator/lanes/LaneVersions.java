@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// What the leader knows of when the job's versions begin in each lane. That follows from the lane alone, so whatever a
@@ -91,6 +92,22 @@ final class LaneVersions {
         Long fromMs = latestBeginning(
                 each -> each.channels().contains(new Channel.Exchange(stage)), number -> number >= version.number());
         return fromMs == null ? null : version.notBefore(fromMs);
+    }
+
+    /// A time before which a stage does not begin a version. A sender that a savepoint has cut without it begins it no
+    /// earlier than that, and says no more if it has stopped there.
+    long earliestAfterSenders(JobVersion version, Stage stage) {
+        if (version.newExchanges().contains(stage.index())) {
+            return version.fromMs();
+        }
+        return lanes.stream()
+                .filter(lane ->
+                        layout.stage(lane.id().stage()).channels().contains(new Channel.Exchange(stage.index())))
+                .flatMap(lane -> Stream.ofNullable(lane.ledger().saving()))
+                .filter(saving ->
+                        saving.place() != null && saving.place().version().number() < version.number())
+                .mapToLong(saving -> saving.order().timeMs())
+                .reduce(version.fromMs(), Math::max);
     }
 
     /// A version, put off until its new exchanges have begun it. Null if that is not known.

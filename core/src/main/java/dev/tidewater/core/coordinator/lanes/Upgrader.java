@@ -183,7 +183,8 @@ public final class Upgrader {
                 Appender appender = log.appender(stage.partition(lane.id().index()));
                 boolean hasAll = append(lacking, lane.id(), appender, followsSenders);
                 if (followsSenders && !(hasAll && appender.acknowledged() == appender.appended())) {
-                    lacking.forEach(version -> limitsMs.merge(lane.id(), version.fromMs(), Math::min));
+                    lacking.forEach(version ->
+                            limitsMs.merge(lane.id(), versions.earliestAfterSenders(version, stage), Math::min));
                 }
             }
         }
