@@ -24,6 +24,7 @@ import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.world.Scheduler;
+import dev.tidewater.testing.KnownBug;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +79,40 @@ class KeptStateTest {
             scene.pass(5);
 
             assertThat(scene.output()).containsExactly("misplaced 1", "last 2");
+        }
+    }
+
+    @Test
+    void aCopyThatCameAfterTheLossCountsThoughItsOriginalHasExpired() {
+        demandThatACopyOutlivesItsOriginal(new Scene(SETUP, 2));
+    }
+
+    @Test
+    @KnownBug(id = "seed-6213144", failsWith = "misplaced 2")
+    void soDoesItWhileNodesOfTheSixthFormatRun() {
+        demandThatACopyOutlivesItsOriginal(Scene.heldAt(Formats.SIXTH, SETUP, 2));
+    }
+
+    private static void demandThatACopyOutlivesItsOriginal(Scene scene) {
+        try (scene) {
+            SimPartition other = scene.world.input(new LaneId(0, 1));
+            scene.pass(15);
+            long end = scene.source.end();
+            produce(scene.source, keyOf(scene, 0), "lost");
+            scene.pass(CHECKPOINTED);
+            scene.world.brokers().goBack(scene.source, end);
+            produce(other, keyOf(scene, 0), "misplaced");
+            scene.await(() -> scene.source.recordsFrom(end).stream()
+                    .anyMatch(record -> record.payload().key() != null));
+            long expiredTo = other.end();
+            scene.pass(CHECKPOINTED);
+            other.trim(expiredTo);
+
+            scene.acceptLosses(KeepState.parse("in-0=" + end));
+            produce(scene.source, keyOf(scene, 0), "last");
+            scene.pass(5);
+
+            assertThat(scene.output()).containsExactly("lost 1", "misplaced 2", "last 3");
         }
     }
 

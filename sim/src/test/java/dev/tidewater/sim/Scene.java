@@ -96,6 +96,13 @@ final class Scene implements AutoCloseable {
         this(setup, lanes, Scene::count);
     }
 
+    /// The same, for a job that keeps a format, as it does while a node of that release runs.
+    static Scene heldAt(int format, Setup setup, int lanes) {
+        Scene scene = new Scene(setup, lanes, new Keeping("job", false, Rekeying.NONE, Scene::count), format);
+        scene.cluster.holdFormat();
+        return scene;
+    }
+
     /// The same, with `in` read through a bridge.
     static Scene bridged(Setup setup) {
         return bridged(setup, Formats.NEWEST);

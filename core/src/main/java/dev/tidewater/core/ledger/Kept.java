@@ -3,10 +3,13 @@ package dev.tidewater.core.ledger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.wire.Block;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.ExchangeValue;
@@ -24,12 +27,17 @@ import java.util.stream.IntStream;
 /// @param newFromMs by the index of each of that source's lanes that lost records, the time of its first new one
 /// @param sent in an exchange's lane, the records that it does not pass over
 /// @param judgesBlocks false before format 6, when a total was spared only if it listed a kept bin
+/// @param forwardedFrom by the index of each of a source's lanes, the first offset whose record is forwarded again. The
+///     copies of earlier ones are all spared, since their originals may have expired. Empty before format 7.
 public record Kept(
         List<Footing.Start> starts,
         long copiesTo,
         Map<Integer, Long> newFromMs,
         List<Sent> sent,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean judgesBlocks) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean judgesBlocks,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<Integer, Long> forwardedFrom) {
     private static final byte[] ORIGIN_HEADER = Origin.HEADER.getBytes(UTF_8);
     private static final byte[] POSITION_HEADER = OutputPosition.HEADER.getBytes(UTF_8);
 
@@ -55,16 +63,21 @@ public record Kept(
         }
     }
 
-    public Kept judgingBlocks() {
-        return new Kept(starts, copiesTo, newFromMs, sent, true);
+    /// Without the rules that the nodes of a format do not know.
+    public Kept in(int format) {
+        return new Kept(
+                starts,
+                copiesTo,
+                newFromMs,
+                sent,
+                judgesBlocks && format >= Formats.SIXTH,
+                format >= Formats.SEVENTH ? forwardedFrom : Map.of());
     }
 
     /// @param passed the rollback's
     boolean spares(LogRecord record, Offsets passed) {
         try {
-            return passed.contains(record.offset())
-                    ? sparesSent(record)
-                    : record.offset() < copiesTo && sparesCopy(record);
+            return passed.contains(record.offset()) ? sparesSent(record) : sparesCopy(record);
         } catch (IndexOutOfBoundsException | IllegalStateException _) {
             return false; // Tidewater did not write it.
         }
@@ -92,8 +105,12 @@ public record Kept(
     private boolean sparesCopy(LogRecord record) {
         Slice header = record.header(ORIGIN_HEADER);
         Origin origin = header == null ? null : Origin.claimedBy(header);
-        return origin != null
-                && origin.timeMs() < newFromMs.getOrDefault(origin.lane().index(), Long.MAX_VALUE);
+        if (origin == null) {
+            return false;
+        }
+        int lane = origin.lane().index();
+        return Origin.plainOffset(origin.offset()) < forwardedFrom.getOrDefault(lane, 0L)
+                || (record.offset() < copiesTo && origin.timeMs() < newFromMs.getOrDefault(lane, Long.MAX_VALUE));
     }
 
     /// A total that other bins share is spared whole. What they send again is within its block, and so a repeat.

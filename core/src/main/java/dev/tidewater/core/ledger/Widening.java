@@ -157,7 +157,8 @@ public record Widening(Stage stage) {
                                 kept.copiesTo(),
                                 kept.newFromMs(),
                                 kept.sent(),
-                                kept.judgesBlocks()),
+                                kept.judgesBlocks(),
+                                kept.forwardedFrom()),
                 old.announced(),
                 old.stop(),
                 old.standing());

@@ -7,6 +7,7 @@ import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.wire.Block;
 import dev.tidewater.core.wire.ExchangeValue;
 import java.util.List;
@@ -15,23 +16,24 @@ import org.junit.jupiter.api.Test;
 
 /// Bin 2 of the first stage keeps its checkpoint of the time 100. Only a block's first totals list their bins.
 class KeptTest {
-    private final Kept kept = new Kept(List.of(), 0, Map.of(), List.of(new Kept.Sent(0, BinSet.of(2), 100, 7)), false);
+    private final Kept kept =
+            new Kept(List.of(), 0, Map.of(), List.of(new Kept.Sent(0, BinSet.of(2), 100, 7)), true, Map.of());
 
     @Test
     void aKeptBinsTotalIsSparedThoughItListsNoBin() {
-        assertThat(spares(kept.judgingBlocks(), new Block(0, 0, 4), 100)).isTrue();
+        assertThat(spares(kept, new Block(0, 0, 4), 100)).isTrue();
     }
 
     @Test
     void thoseThatAreSentAgainAreNot() {
-        assertThat(spares(kept.judgingBlocks(), new Block(0, 0, 4), 101)).isFalse();
-        assertThat(spares(kept.judgingBlocks(), new Block(0, 0, 2), 100)).isFalse();
-        assertThat(spares(kept.judgingBlocks(), new Block(1, 0, 4), 100)).isFalse();
+        assertThat(spares(kept, new Block(0, 0, 4), 101)).isFalse();
+        assertThat(spares(kept, new Block(0, 0, 2), 100)).isFalse();
+        assertThat(spares(kept, new Block(1, 0, 4), 100)).isFalse();
     }
 
     @Test
     void aRollbackOfTheFifthFormatReplaysAsItDid() {
-        assertThat(spares(kept, new Block(0, 0, 4), 100)).isFalse();
+        assertThat(spares(kept.in(Formats.FIFTH), new Block(0, 0, 4), 100)).isFalse();
     }
 
     private static boolean spares(Kept kept, Block block, long timeMs) {

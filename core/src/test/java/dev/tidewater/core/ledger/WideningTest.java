@@ -115,8 +115,13 @@ class WideningTest {
     }
 
     private static Resumed resumed(List<Long> offsets, List<Offsets> doubted) {
-        Kept kept =
-                new Kept(List.of(new Footing.Start(BIN, at(4, offsets), at(3, offsets))), 9, Map.of(), List.of(), true);
+        Kept kept = new Kept(
+                List.of(new Footing.Start(BIN, at(4, offsets), at(3, offsets))),
+                9,
+                Map.of(),
+                List.of(),
+                true,
+                Map.of(0, 5L));
         Rollback rollback = new Rollback(
                 1,
                 4,

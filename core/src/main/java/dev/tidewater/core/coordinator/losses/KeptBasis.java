@@ -423,13 +423,16 @@ final class KeptBasis implements Basis {
     public Kept kept(LaneId lane) {
         Stage stage = stageOf(lane);
         if (!forwardsAgain(stage)) {
-            return new Kept(keptStarts(lane), 0, Map.of(), sentByKept(stage), false);
+            return new Kept(keptStarts(lane), 0, Map.of(), sentByKept(stage), true, Map.of());
         }
         // The copies of a damaged lane's new records get other origins, so their earlier ones must not count.
         Map<Integer, Long> newFromMs = lanesOf(stage)
                 .filter(this::isDamaged)
                 .collect(Collectors.toMap(LaneId::index, origin -> lost.firstNewMs(inputOf(origin))));
-        return new Kept(keptStarts(lane), survivedTo(lane), newFromMs, List.of(), false);
+        Map<Integer, Long> forwardedFrom = lanesOf(stage)
+                .collect(Collectors.toMap(
+                        LaneId::index, origin -> firstForward(origin).offset()));
+        return new Kept(keptStarts(lane), survivedTo(lane), newFromMs, List.of(), true, forwardedFrom);
     }
 
     private List<Kept.Sent> sentByKept(Stage exchange) {

@@ -181,7 +181,7 @@ final class Resumption {
                                 throughMs,
                                 ceiling(lane, present),
                                 unsent(stage),
-                                kept != null && lane.ledger().format() >= Formats.SIXTH ? kept.judgingBlocks() : kept,
+                                kept == null ? null : kept.in(lane.ledger().format()),
                                 announcement(lane.id(), footing, present),
                                 basis.stop(lane.id()),
                                 standing(lane, present, sinks)),
