@@ -101,6 +101,26 @@ class SavepointsTest {
     }
 
     @Test
+    @KnownBug(id = "seed-6204662", failsWith = "had passed that time when it heard of it")
+    void aSavepointWorksJustAfterMostNodesWereSuspended() {
+        try (Scene scene = started(new Scene(Setup.standard(3, 1)))) {
+            List<Node> most = new ArrayList<>(scene.cluster.nodes());
+            most.remove(scene.cluster.workers().getLast());
+            most.forEach(node -> node.machine().suspend());
+            for (int second = 0; second < 90; second++) {
+                scene.send("a", "event");
+                scene.pass(1);
+            }
+            most.forEach(node -> node.machine().resume());
+            scene.pass(1);
+            ask(scene, "place", true, 0);
+
+            SavepointRun run = await(scene, State::isOver);
+            assertThat(run.state()).as(String.valueOf(run.reason())).isEqualTo(State.WHOLE);
+        }
+    }
+
+    @Test
     void aStoppedJobStaysStoppedAndCanWriteItsSavepointAgain() throws IOException {
         try (Scene scene = started(Scene.inLaterStage(Setup.standard(2, 2), text -> text + "x"))) {
             scene.send("a", "first");

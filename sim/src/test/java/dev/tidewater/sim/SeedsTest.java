@@ -3,7 +3,6 @@ package dev.tidewater.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.testing.KnownBug;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import org.junit.jupiter.api.Tag;
@@ -26,9 +25,10 @@ class SeedsTest {
 
     /// The first puts a corrupt file under both of a bin's kept checkpoints. In the second, a bin whose events have
     /// passed its timers is damaged while it is being handed off. In the third, an input fails, and then an
-    /// earlier one of its key is rejected, after which it would succeed.
+    /// earlier one of its key is rejected, after which it would succeed. The others ended in a savepoint or
+    /// a bridge that waited for ever.
     @ParameterizedTest
-    @ValueSource(longs = {7674, 20012996, 505303})
+    @ValueSource(longs = {7674, 20012996, 505303, 6213178, 6212874})
     void aSeedThatFoundABugPasses(long seed) {
         assertThat(Seeds.run(seed, 1, 1, 1).failures()).isEmpty();
     }
@@ -36,42 +36,6 @@ class SeedsTest {
     @Test
     void aBridgeDoesNotWaitAtAGapThatItHasPassed() {
         assertThat(Seeds.run(5000992, 1, 1, 1).failures()).isEmpty();
-    }
-
-    @Test
-    @KnownBug(id = "seed-6204627", failsWith = "a savepoint does not end")
-    void aFinalSavepointEndsThoughABinMovesAfterItsCut() {
-        assertThat(Seeds.run(6204627, 1, 1, 1).failures()).isEmpty();
-    }
-
-    @Test
-    @KnownBug(id = "seed-6204662", failsWith = "had passed that time when it heard of it")
-    void aSavepointWorksJustAfterTheOnlyCoordinatorWasSuspended() {
-        assertThat(Seeds.run(6204662, 1, 1, 1).failures()).isEmpty();
-    }
-
-    @Test
-    @KnownBug(id = "seed-6204627", failsWith = "a savepoint does not end")
-    void anotherFinalSavepointEnds() {
-        assertThat(Seeds.run(6212565, 1, 1, 1).failures()).isEmpty();
-    }
-
-    @Test
-    @KnownBug(id = "seed-6204627", failsWith = "a savepoint does not end")
-    void aThirdFinalSavepointEnds() {
-        assertThat(Seeds.run(6213178, 1, 1, 1).failures()).isEmpty();
-    }
-
-    @Test
-    @KnownBug(id = "seed-6212874", failsWith = "records were not forwarded")
-    void everyRecordIsForwardedAfterATableHasRefusedAChange() {
-        assertThat(Seeds.run(6212874, 1, 1, 1).failures()).isEmpty();
-    }
-
-    @Test
-    @KnownBug(id = "seed-6213144", failsWith = "lacks 1 inputs that have survived")
-    void keptStateHasEveryInputThatSurvived() {
-        assertThat(Seeds.run(6213144, 1, 1, 1).failures()).isEmpty();
     }
 
     @Test

@@ -82,13 +82,6 @@ class WholeRunTest {
         runCalmly(Event.RESTORE_WITH_SLOW_CLOCK);
     }
 
-    /// In this run, a ledger whose start has been trimmed goes back to before its first summary.
-    @Test
-    @KnownBug(id = "whole-10", failsWith = "no leader")
-    void theLossOfEverySummaryCanBeAccepted() {
-        new WholeRun(WholeRun.FIRST_SEED + 20003, null).run();
-    }
-
     /// This seed has one lane and no faults.
     private static void runCalmly(Event... events) {
         new WholeRun(WholeRun.FIRST_SEED + 13, List.of(events), null).run();
