@@ -28,7 +28,7 @@ class SeedsTest {
     /// earlier one of its key is rejected, after which it would succeed. The others ended in a savepoint or
     /// a bridge that waited for ever.
     @ParameterizedTest
-    @ValueSource(longs = {7674, 20012996, 505303, 6213178, 6212874})
+    @ValueSource(longs = {7674, 20012996, 505303, 6204627, 6212565, 6213178, 6212874})
     void aSeedThatFoundABugPasses(long seed) {
         assertThat(Seeds.run(seed, 1, 1, 1).failures()).isEmpty();
     }

@@ -9,7 +9,6 @@ import dev.tidewater.core.savepoint.SavepointRun;
 import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.fault.Archivist;
-import dev.tidewater.testing.KnownBug;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +16,6 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class StopAmidUpgradeTest {
     @Test
-    @KnownBug(id = "seed-6204627", failsWith = "waited in vain")
     void aLaneThatStillWaitsForMisplacedRecordsReachesTheStopOfOneThatDoesNot() {
         try (TimedRun run = new TimedRun(Partitioning.ANY)) {
             doChores(run.cluster);
