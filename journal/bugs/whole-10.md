@@ -5,4 +5,5 @@
 - **Cause.** A reader needs either a ledger's first record or a summary, and treats a ledger with neither as a failure of its process and not as a loss.
   The leader trims to 2,048 records before a summary, so the loss has to take at least the last summary's records and leave the log's start as it was. A disk that is put back brings its own earlier start.
 - **What would end it.** Such a ledger would count as one that has lost all its records, and the lane would go on from its page of the logbook. That was not tried.
-- **Test.** `WholeRunTest.theLossOfEverySummaryCanBeAccepted`, which is expected to fail. It replays that seed, so a change to the engine's timing can take the trigger away.
+- **Not chosen.** Folding such a ledger from its first remaining record would give a leader. But nodes would act on a wrong state wherever the logbook does not show the loss.
+- **Test.** `LostSummariesTest`, which is expected to fail.
