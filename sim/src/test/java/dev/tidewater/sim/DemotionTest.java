@@ -183,7 +183,38 @@ class DemotionTest {
             var _ = worker.machine().throttle(200 * MS);
             scene.feed(20, 100);
         }
-        assertThat(demoted()).containsExactly("w1");
+        assertThat(demoted()).containsExactly("w1", "w2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"50, 1000", "200, 1500"})
+    void aSecondSlowWorkerLosesItsBinsAsSoonAsTheFirst(long periodMs, long withinMs) {
+        for (WorkerNode worker : scene.cluster.workers().subList(0, 2)) {
+            long fromMs = scene.nowMs();
+            var _ = worker.machine().throttle(periodMs * MS);
+            scene.feed(15, 100);
+            for (String sink : List.of(LoadedScene.ANSWERS, LoadedScene.EXTRAS)) {
+                assertThat(scene.waitMs(sink, 1, fromMs + withinMs, fromMs + 14_000))
+                        .as(sink)
+                        .isLessThan(PROMPT_MS);
+            }
+        }
+        assertThat(demoted()).containsExactly("w1", "w2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {50, 200})
+    void soDoesOneWhoseBinsDoNotAllHaveAStandby(long periodMs) {
+        scene.cluster.workers().getLast().kill();
+        scene.feed(2, 100);
+        assertThat(status().binsWithoutStandby()).isPositive();
+
+        long fromMs = scene.nowMs();
+        var _ = victim.machine().throttle(periodMs * MS);
+        scene.feed(15, 100);
+        assertThat(view().bins()).isZero();
+        assertThat(scene.waitMs(LoadedScene.EXTRAS, 1, fromMs + 2_500, fromMs + 14_000))
+                .isLessThan(PROMPT_MS);
     }
 
     /// The others are slowed five times, and keep up with their own bins. It is slowed forty times.

@@ -12,6 +12,7 @@ public record Plan(
     /// What a plan is for.
     public enum Kind {
         REBALANCE,
+        /// Takes the excess off hot workers.
         AUTOPILOT,
         /// One day's rebalance of a schedule, which is its subject.
         DAILY,
@@ -19,7 +20,7 @@ public record Plan(
         DRAIN,
         /// Empties a worker that wants to stop.
         LEAVE,
-        /// Takes bins from a worker on which they cannot make progress.
+        /// Takes bins from a worker that is slow, or on which they cannot make progress.
         RELIEF,
         /// Moves the bins that an operator has named.
         MOVE

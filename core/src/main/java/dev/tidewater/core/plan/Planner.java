@@ -56,14 +56,6 @@ public final class Planner {
         }
     }
 
-    /// How far the worst host is from its fair share.
-    public double imbalance() {
-        return Arrays.stream(takers)
-                .mapToDouble(host -> Math.abs(scales.peak(host) - 1))
-                .max()
-                .orElse(0);
-    }
-
     /// Moves only the bins that must move.
     public Result evacuate() {
         new Evacuation(draft).toEmptiest();

@@ -20,6 +20,7 @@ public final class WorkerNode implements Node {
     private final Drive drive;
     private final List<WriterThread> threads = new ArrayList<>();
     private Layout layout;
+    private boolean isRoomy;
     private boolean leaving;
     private boolean isRestarting;
 
@@ -37,7 +38,15 @@ public final class WorkerNode implements Node {
 
     /// Two racks of unequal size, so that standbys have to be moved as workers come and go.
     Site site() {
-        return new Site("rack " + cluster.workers().indexOf(this) % 3 / 2, machine.name());
+        return new Site(isRoomy ? machine.name() : "rack " + cluster.workers().indexOf(this) % 3 / 2, machine.name());
+    }
+
+    /// Starts it again in a rack of its own, and with a core to spare for its standbys.
+    public void restartRoomy() {
+        kill();
+        isRoomy = true;
+        start();
+        threads.forEach(WriterThread::giveSpareCore);
     }
 
     Layout layout() {

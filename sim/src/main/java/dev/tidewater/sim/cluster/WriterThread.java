@@ -114,6 +114,10 @@ public final class WriterThread implements Link {
         }
     }
 
+    void giveSpareCore() {
+        worker.setCoreToSpare(true);
+    }
+
     /// See [Worker#binVisits].
     public long binVisits() {
         return worker.binVisits();

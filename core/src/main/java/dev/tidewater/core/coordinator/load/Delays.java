@@ -1,18 +1,16 @@
 package dev.tidewater.core.coordinator.load;
 
+import dev.tidewater.core.control.Vitals;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.message.Bottleneck;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 
 /// How late each writer's work has lately been, beside the other readers of its lanes.
 ///
@@ -22,24 +20,16 @@ public final class Delays {
     /// About ten seconds' worth.
     public static final int KEPT_REPORTS = 50;
 
-    /// One report's worst delays, of the bins that the writer owns and of those that it follows.
-    public record Sample(
-            long heardMs, long ownedMs, long followedMs, long pauseMs, Bottleneck bottleneck, boolean awaitsLog) {
-        public long worstMs() {
-            return Math.max(ownedMs, followedMs);
-        }
-    }
-
     private final Clock clock;
     private final Map<LaneId, LaneTimeline> timelines = new HashMap<>();
     /// Newest first.
-    private final Map<Long, Deque<Sample>> samples = new HashMap<>();
+    private final Map<Long, Deque<Vitals>> samples = new HashMap<>();
 
     public Delays(Clock clock) {
         this.clock = clock;
     }
 
-    public void onHeadway(WorkerMessage.Headway report) {
+    public Vitals onHeadway(WorkerMessage.Headway report) {
         long nowMs = clock.nowMs();
         long ownedMs = 0;
         long followedMs = 0;
@@ -52,11 +42,19 @@ public final class Delays {
             }
             followedMs = Math.max(followedMs, lane.delayMs(reached.followedMs(), nowMs));
         }
-        Deque<Sample> own = samples.computeIfAbsent(report.writer(), _ -> new ArrayDeque<>());
-        own.addFirst(new Sample(nowMs, ownedMs, followedMs, report.pauseMs(), report.bottleneck(), report.awaitsLog()));
+        Deque<Vitals> own = samples.computeIfAbsent(report.writer(), _ -> new ArrayDeque<>());
+        own.addFirst(new Vitals(
+                nowMs,
+                ownedMs,
+                followedMs,
+                report.pauseMs(),
+                report.bottleneck(),
+                report.awaitsLog(),
+                report.effort()));
         if (own.size() > KEPT_REPORTS) {
             own.removeLast();
         }
+        return own.getFirst();
     }
 
     /// About how far a lane's time is behind the clock, or 0 if nobody has told.
@@ -71,27 +69,10 @@ public final class Delays {
     }
 
     /// A writer's last reports, newest first, or none unless it has made so many.
-    public List<Sample> last(Member member, int reports) {
-        Deque<Sample> own = samples.get(member.id());
+    public List<Vitals> last(Member member, int reports) {
+        Deque<Vitals> own = samples.get(member.id());
         return own == null || own.size() < reports
                 ? List.of()
                 : own.stream().limit(reports).toList();
-    }
-
-    /// The times between a writer's reports, newest first.
-    public List<Long> gapsMs(Member member) {
-        return samples.getOrDefault(member.id(), new ArrayDeque<>()).stream()
-                .gather(Gatherers.windowSliding(2))
-                .map(pair -> pair.getFirst().heardMs() - pair.getLast().heardMs())
-                .toList();
-    }
-
-    /// What a writer waited for in most of some reports.
-    public static Bottleneck bottleneck(List<Sample> reports) {
-        return Stream.of(Bottleneck.values())
-                .max(Comparator.comparingLong(each -> reports.stream()
-                        .filter(report -> report.bottleneck() == each)
-                        .count()))
-                .orElseThrow();
     }
 }

@@ -17,6 +17,9 @@ final class LaneFigures {
     private static final long NOBODY = Long.MIN_VALUE;
 
     final float[] work;
+    /// As last reported for a source, and otherwise the same as [#work].
+    final float[] recentWork;
+
     final long[] bytes;
     /// As last reported.
     final float[] eventsPerSecond;
@@ -32,6 +35,7 @@ final class LaneFigures {
         isExchange = stage.kind() == Stage.Kind.EXCHANGE;
         work = new float[stage.binsPerLane()];
         eventsPerSecond = new float[work.length];
+        recentWork = new float[work.length];
         bytes = new long[work.length];
         reporters = new long[work.length];
         reportedMs = new long[work.length];
@@ -55,8 +59,10 @@ final class LaneFigures {
             coveredMs[bin] += sampleMs;
             long horizonMs = isExchange ? EXCHANGE_HORIZON_MS : isOverloaded ? 0 : SOURCE_HORIZON_MS;
             work[bin] += (float) ((events - work[bin]) * weight(sampleMs, coveredMs[bin], horizonMs));
+            recentWork[bin] = isExchange ? work[bin] : (float) events;
         } else if (reporters[bin] == NOBODY) {
             work[bin] = (float) events;
+            recentWork[bin] = work[bin];
             coveredMs[bin] = FIRST_SAMPLE_MS;
         }
         reporters[bin] = writer;

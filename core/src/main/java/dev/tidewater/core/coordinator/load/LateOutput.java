@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.load;
 
+import dev.tidewater.core.control.Vitals;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.message.WorkerMessage;
 import java.util.List;
@@ -18,8 +19,8 @@ public final class LateOutput {
     }
 
     public Optional<String> problem(Member member) {
-        List<Delays.Sample> reports = delays.last(member, Delays.KEPT_REPORTS);
-        String why = reports.isEmpty() ? "" : ": " + Delays.bottleneck(reports).text();
+        List<Vitals> reports = delays.last(member, Delays.KEPT_REPORTS);
+        String why = reports.isEmpty() ? "" : ": " + Vitals.bottleneck(reports).text();
         return loads.fresh(member)
                 .flatMap(meter -> lag(meter).map(text -> text + why).or(() -> slowLog(meter)))
                 .or(() -> latency(reports).map(text -> text + why))
@@ -42,9 +43,9 @@ public final class LateOutput {
                         .formatted(account.sendP99Us() / 1000));
     }
 
-    private static Optional<String> latency(List<Delays.Sample> reports) {
+    private static Optional<String> latency(List<Vitals> reports) {
         return reports.stream()
-                .map(Delays.Sample::ownedMs)
+                .map(Vitals::ownedMs)
                 .sorted()
                 .skip(reports.size() / 2)
                 .findFirst()

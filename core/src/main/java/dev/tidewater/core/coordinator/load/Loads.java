@@ -236,6 +236,11 @@ public final class Loads {
                 .orElse(0);
     }
 
+    /// The share of a usual writer's time that a bin has lately taken.
+    public double recentBusy(LaneId lane, int bin) {
+        return bins(lane).recentWork[bin] * eventMicros[lane.stage()] / 1e6;
+    }
+
     public long bytes(LaneId lane, BinSet which) {
         return bins(lane).bytes(which);
     }

@@ -186,9 +186,9 @@ public final class Member {
         return silences;
     }
 
-    /// Whether its process has replaced another since a time.
-    public boolean hasRestartedSince(long timeMs) {
-        return heartbeat.first() && returns > 0 && firstHeardMs > timeMs;
+    /// When its process replaced another, or [#NEVER].
+    public long restartedMs() {
+        return heartbeat.first() && returns > 0 ? firstHeardMs : NEVER;
     }
 
     /// Notes that it has been silent, or without the log, for a good part of the time that gets a writer evicted.

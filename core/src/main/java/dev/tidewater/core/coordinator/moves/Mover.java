@@ -216,7 +216,7 @@ public final class Mover {
         return 10L + queued.size() / 100;
     }
 
-    /// Steps off workers that lag or want to stop come first.
+    /// Steps off workers that lag, are slow or want to stop come first.
     private List<Move> mostUrgentFirst() {
         Map<Slot, Boolean> urgent = new HashMap<>();
         List<Move> first = new ArrayList<>();
@@ -228,14 +228,17 @@ public final class Mover {
         return first;
     }
 
+    /// The autopilot hands bins to standbys only to end a delay.
     private boolean isHurried(Move move) {
-        return planOf(move).plan().plannedMs() != Tenure.AT_ONCE
+        Plan plan = planOf(move).plan();
+        return plan.plannedMs() != Tenure.AT_ONCE
+                || (plan.kind() == Plan.Kind.AUTOPILOT && move.step().toStandby())
                 || isUrgent(move.step().from());
     }
 
     private boolean isUrgent(Slot source) {
         Member member = roster.find(source);
-        return member != null && (member.heartbeat().leaving() || loads.isLagging(member));
+        return member != null && (member.heartbeat().leaving() || roster.isDemoted(member) || loads.isLagging(member));
     }
 
     /// Whether an earlier leader has begun the step. Its follower would be dropped if it had to wait, as a standby is

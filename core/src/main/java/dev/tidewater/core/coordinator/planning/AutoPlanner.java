@@ -2,7 +2,6 @@ package dev.tidewater.core.coordinator.planning;
 
 import dev.tidewater.core.coordinator.cluster.ClusterLedger;
 import dev.tidewater.core.coordinator.cluster.StoredPlan;
-import dev.tidewater.core.coordinator.load.Loads;
 import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
@@ -10,7 +9,6 @@ import dev.tidewater.core.coordinator.runtime.Every;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
-import dev.tidewater.core.plan.Autopilot;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Slot;
 import dev.tidewater.core.plan.Step;
@@ -18,17 +16,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /// Makes the plans that nobody has to ask for: it empties drained and leaving workers of whatever is still on them,
 /// takes bins from writers on which they are stuck, gives workers that come back their share, and runs the
-/// schedules and the autopilot.
+/// schedules.
 public final class AutoPlanner {
     /// For how long bins must be stuck before they are moved. A bin gets one try in each round, and a lane's rounds
     /// come four times further apart each time, so that bins that fail everywhere come to rest.
@@ -36,30 +32,24 @@ public final class AutoPlanner {
 
     private static final long FORGIVE_MS = 6 * 3_600_000;
     private static final long REPLAN_MS = 1_000;
-    /// A survey looks at every bin, so the more bins, the more rarely the autopilot looks.
-    private static final int SURVEY_BINS_PER_MS = 10;
 
     private record Round(int number, long startMs, BinSet tried) {}
 
     private final ClusterLedger ledger;
     private final Roster roster;
-    private final Loads loads;
     private final Survey survey;
     private final PlanningQueue planningQueue;
     private final Plans plans;
     private final RejoinDelay rejoinDelay;
     private final Clock clock;
-    private final Autopilot autopilot;
-    private final Every autopilotChecks = new Every(1_000);
+    private final Every seconds = new Every(1_000);
     private final Map<LaneId, Round> rounds = new HashMap<>();
     private final Map<String, Long> emptiedMs = new HashMap<>();
     private final SortedSet<String> reinstated = new TreeSet<>();
-    private long nextSurveyMs;
 
     public AutoPlanner(
             ClusterLedger ledger,
             Roster roster,
-            Loads loads,
             Survey survey,
             PlanningQueue planningQueue,
             Plans plans,
@@ -67,13 +57,11 @@ public final class AutoPlanner {
             Clock clock) {
         this.ledger = ledger;
         this.roster = roster;
-        this.loads = loads;
         this.survey = survey;
         this.planningQueue = planningQueue;
         this.plans = plans;
         this.rejoinDelay = rejoinDelay;
         this.clock = clock;
-        this.autopilot = new Autopilot(clock.nowMs());
     }
 
     /// Makes at most one plan, since each must see the one before.
@@ -81,10 +69,9 @@ public final class AutoPlanner {
         if (planningQueue.isIdle()
                 && !emptyWorkers()
                 && !relieveStuckBins()
-                && autopilotChecks.isDue(clock.nowMs())
-                && !refillWorkers()
-                && !plans.startDaily()) {
-            steer();
+                && seconds.isDue(clock.nowMs())
+                && !refillWorkers()) {
+            plans.startDaily();
         }
     }
 
@@ -207,14 +194,7 @@ public final class AutoPlanner {
                 .toList());
         reinstated.removeAll(back);
         if (!back.isEmpty()) {
-            plans.start(
-                    Plan.Kind.REBALANCE,
-                    back.size() == 1 ? back.first() : back.size() + " workers",
-                    () -> survey.take(takers, Survey.Evacuees.NONE, true),
-                    picture -> picture.planner()
-                            .refill(back.stream()
-                                    .flatMap(worker -> picture.takersOn(worker).stream())
-                                    .toList()));
+            plans.refill(List.copyOf(back));
         }
         return !back.isEmpty();
     }
@@ -251,82 +231,5 @@ public final class AutoPlanner {
     private static boolean isOperators(Plan plan) {
         return plan.kind() == Plan.Kind.MOVE
                 || (plan.kind() == Plan.Kind.REBALANCE && plan.subject().isEmpty());
-    }
-
-    private void steer() {
-        long nowMs = clock.nowMs();
-        if (!ledger.state().autopilot()) {
-            return;
-        }
-        List<Member> takers = survey.takers("");
-        Autopilot.Need need = need(takers);
-        if (takers.isEmpty() || awaitsOwnPlan(need)) {
-            autopilot.rest(nowMs);
-            return;
-        }
-        if (need != Autopilot.Need.RELIEF && nowMs < nextSurveyMs) {
-            return;
-        }
-        nextSurveyMs = nowMs
-                + takers.stream()
-                                .mapToInt(taker -> taker.count(LaneShare::newest))
-                                .sum()
-                        / SURVEY_BINS_PER_MS;
-        Supplier<ClusterSnapshot> surveyed = () -> survey.take(takers, Survey.Evacuees.NONE, true, staying(need));
-        planningQueue.start(surveyed, picture -> picture.planner().imbalance(), imbalance -> {
-            if (autopilot.observe(imbalance, need, nowMs)) {
-                plans.start(
-                        Plan.Kind.AUTOPILOT,
-                        "",
-                        surveyed,
-                        picture -> picture.planner().rebalance());
-            }
-        });
-    }
-
-    private Autopilot.Need need(List<Member> takers) {
-        if (takers.stream().anyMatch(taker -> loads.overloadLagMs(taker) > 0)) {
-            return Autopilot.Need.RELIEF;
-        }
-        Set<String> owners = takers.stream()
-                .filter(taker -> taker.count(LaneShare::newest) > 0)
-                .map(Member::worker)
-                .collect(Collectors.toSet());
-        return takers.stream().allMatch(taker -> owners.contains(taker.worker()))
-                ? Autopilot.Need.NONE
-                : Autopilot.Need.IDLE_WORKER;
-    }
-
-    /// Relief moves only the bins of overloaded writers. While they lag, too little is known to even out the others.
-    private Map<LaneId, BinSet> staying(Autopilot.Need need) {
-        return switch (need) {
-            case NONE -> latelyMoved();
-            case IDLE_WORKER -> Map.of();
-            case RELIEF ->
-                roster.latest().stream()
-                        .filter(member -> loads.overloadLagMs(member) == 0)
-                        .flatMap(member -> member.holdings().entrySet().stream())
-                        .collect(Collectors.toMap(
-                                Map.Entry::getKey, held -> held.getValue().newest(), BinSet::union));
-        };
-    }
-
-    /// By the autopilot, under any leader.
-    private Map<LaneId, BinSet> latelyMoved() {
-        return ledger.state().plans().stream()
-                .map(StoredPlan::plan)
-                .filter(plan ->
-                        plan.kind() == Plan.Kind.AUTOPILOT && clock.wallMs() - plan.createdMs() < Autopilot.SETTLED_MS)
-                .flatMap(plan -> plan.steps().stream())
-                .collect(Collectors.toMap(Step::lane, Step::bins, BinSet::union));
-    }
-
-    /// Relief does not wait for a slow step. The next plan counts on it.
-    private boolean awaitsOwnPlan(Autopilot.Need need) {
-        return ledger.state().plans().stream()
-                .anyMatch(plan -> plan.plan().kind() == Plan.Kind.AUTOPILOT
-                        && plan.pendingSteps() > 0
-                        && (need != Autopilot.Need.RELIEF
-                                || clock.wallMs() - plan.plan().createdMs() < STUCK_MS));
     }
 }

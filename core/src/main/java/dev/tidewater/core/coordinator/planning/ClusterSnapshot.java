@@ -21,10 +21,10 @@ import java.util.stream.Stream;
 record ClusterSnapshot(List<Host> hosts, List<Double> overloads, List<ClusterSnapshot.OfLane> lanes) {
     private static final double SLOWEST = 0.01;
 
-    /// A host's bins in a lane, those of them that must move, and those that may not.
-    record Owned(int host, BinSet bins, BinSet leaving, BinSet staying) {
+    /// A host's bins in a lane, and those of them that must move.
+    record Owned(int host, BinSet bins, BinSet leaving) {
         Freedom freedom(int bin) {
-            return leaving.contains(bin) ? Freedom.MUST_MOVE : staying.contains(bin) ? Freedom.FIXED : Freedom.FREE;
+            return leaving.contains(bin) ? Freedom.MUST_MOVE : Freedom.FREE;
         }
     }
 

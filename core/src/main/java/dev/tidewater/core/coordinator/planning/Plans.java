@@ -277,16 +277,33 @@ public final class Plans {
             String subject,
             Supplier<ClusterSnapshot> surveyed,
             Function<ClusterSnapshot, Planner.Result> planning) {
-        planningQueue.start(surveyed, planning, result -> {
-            if (!result.steps().isEmpty() && isStillWanted(kind, subject)) {
-                Plan plan = plan(kind, subject, Tenure.AT_ONCE, result);
-                ledger.decide(planned(plan, Start.NOW));
-            }
-        });
+        planningQueue.start(surveyed, planning, result -> start(kind, subject, result));
     }
 
-    /// Makes a day's plan if it is time to, and returns whether it was. An empty one is stored too, to mark the day.
-    boolean startDaily() {
+    void start(Plan.Kind kind, String subject, Planner.Result result) {
+        if (!result.steps().isEmpty() && isStillWanted(kind, subject)) {
+            ledger.decide(planned(plan(kind, subject, Tenure.AT_ONCE, result), Start.NOW));
+        }
+    }
+
+    /// Gives workers that have next to no bins their share.
+    void refill(List<String> workers) {
+        start(
+                Plan.Kind.REBALANCE,
+                subject(workers),
+                () -> survey.take(survey.takers(""), Survey.Evacuees.NONE, true),
+                picture -> picture.planner()
+                        .refill(workers.stream()
+                                .flatMap(worker -> picture.takersOn(worker).stream())
+                                .toList()));
+    }
+
+    static String subject(List<String> workers) {
+        return workers.size() == 1 ? workers.getFirst() : workers.size() + " workers";
+    }
+
+    /// Makes a day's plan if it is time to. An empty one is stored too, to mark the day.
+    void startDaily() {
         Optional<Schedules.Turn> due = schedules.due();
         due.ifPresent(turn -> planningQueue.start(
                 () -> survey.take(takers(""), Survey.Evacuees.NONE, true),
@@ -298,7 +315,6 @@ public final class Plans {
                         ledger.decide(planned(plan, new Start(state, turn.atMs())));
                     }
                 }));
-        return due.isPresent();
     }
 
     private ClusterRecord.Planned planned(Plan plan, Start start) {
@@ -313,9 +329,13 @@ public final class Plans {
     private boolean isStillWanted(Plan.Kind kind, String subject) {
         return switch (kind) {
             case DRAIN -> roster.drained().contains(subject);
-            case AUTOPILOT -> ledger.state().autopilot() && !ledger.hasUnread(ClusterRecord.AutopilotSwitched.class);
+            case AUTOPILOT -> hasAutopilot();
             case REBALANCE, DAILY, LEAVE, RELIEF, MOVE -> true;
         };
+    }
+
+    boolean hasAutopilot() {
+        return ledger.state().autopilot() && !ledger.hasUnread(ClusterRecord.AutopilotSwitched.class);
     }
 
     private Plan plan(Plan.Kind kind, String subject, long plannedMs, Planner.Result result) {

@@ -97,11 +97,6 @@ public final class Survey {
 
     /// @param expect whether to count bins where their pending steps will put them
     ClusterSnapshot take(List<Member> takers, Evacuees evacuees, boolean expect) {
-        return take(takers, evacuees, expect, Map.of());
-    }
-
-    /// @param staying the bins that may not move
-    ClusterSnapshot take(List<Member> takers, Evacuees evacuees, boolean expect, Map<LaneId, BinSet> staying) {
         Set<Member> accepting = Set.copyOf(takers);
         List<Member> owners =
                 roster.latest().stream().filter(member -> !member.isDoomed()).toList();
@@ -121,11 +116,7 @@ public final class Survey {
                 Integer host = hostOf.get(holder.slot());
                 if (host != null && !holder.isDoomed()) {
                     LaneShare share = holder.holding(lane.id());
-                    owned.add(new ClusterSnapshot.Owned(
-                            host,
-                            share.newest(),
-                            evacuees.of(holder, lane),
-                            staying.getOrDefault(lane.id(), BinSet.EMPTY)));
+                    owned.add(new ClusterSnapshot.Owned(host, share.newest(), evacuees.of(holder, lane)));
                     standbys.add(new ClusterSnapshot.Standby(
                             host,
                             share.followed()

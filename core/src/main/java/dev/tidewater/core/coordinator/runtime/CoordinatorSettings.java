@@ -114,6 +114,11 @@ public record CoordinatorSettings(
                 stuckInputs);
     }
 
+    /// The latency that the job's output is to stay within.
+    public long latencyTargetMs() {
+        return silenceMs / 30;
+    }
+
     public long reachMs() {
         return Math.min(pointReachMs, inputRetentionMs);
     }

@@ -1,14 +1,17 @@
-package dev.tidewater.core.coordinator.demotion;
+package dev.tidewater.core.coordinator.steering;
 
+import dev.tidewater.core.control.Controller;
+import dev.tidewater.core.control.Vitals;
+import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.load.Delays;
 import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /// Decides whether to wait for a living owner to release its bins, or to evict it. See `journal/controller.md`.
 public final class Releases {
@@ -26,12 +29,22 @@ public final class Releases {
 
     private final Roster roster;
     private final Delays delays;
+    private final Controller controller;
+    private final Predicate<Member> isCovered;
     private final TakeoverTimer takeovers;
 
-    public Releases(Roster roster, Delays delays, Function<LaneId, Lane> lanes, long silenceMs, Clock clock) {
-        this.roster = roster;
+    /// @param isCovered whether each of a writer's bins has a warm standby
+    public Releases(
+            CoordinatorContext context,
+            Delays delays,
+            Controller controller,
+            Predicate<Member> isCovered,
+            Function<LaneId, Lane> lanes) {
+        this.roster = context.roster();
         this.delays = delays;
-        this.takeovers = new TakeoverTimer(silenceMs / TAKEOVER_PARTS, lanes, clock);
+        this.controller = controller;
+        this.isCovered = isCovered;
+        this.takeovers = new TakeoverTimer(context.settings().silenceMs() / TAKEOVER_PARTS, lanes, context.clock());
     }
 
     public void onEviction(Member member) {
@@ -47,9 +60,9 @@ public final class Releases {
             return;
         }
         for (Member owner : roster.responsive()) {
-            if (roster.isDemoted(owner) && owesRelease(owner)) {
+            if (isToLoseAll(owner)) {
                 long waitMs = expectedWaitMs(owner);
-                long takeoverMs = takeovers.expectedMs() * (owner.count(LaneShare::newest) > 0 ? COLD_TAKEOVERS : 1);
+                long takeoverMs = takeovers.expectedMs() * (isCovered.test(owner) ? 1 : COLD_TAKEOVERS);
                 if (waitMs > takeoverMs && !awaitsSharedBrokers(owner)) {
                     roster.doom(
                             owner,
@@ -60,9 +73,13 @@ public final class Releases {
         }
     }
 
-    private static boolean owesRelease(Member owner) {
-        return owner.holdings().values().stream()
-                .anyMatch(share -> !share.newest().containsAll(share.head()));
+    private boolean isToLoseAll(Member owner) {
+        return switch (controller.verdictOn(owner.slot())) {
+            case null -> false;
+            case COSTLY -> false;
+            case ERRATIC -> owner.count(LaneShare::tenured) > owner.count(LaneShare::newest);
+            case CRIPPLED -> owner.count(LaneShare::tenured) > 0;
+        };
     }
 
     /// It has to come to the handoff's record first.
@@ -94,6 +111,6 @@ public final class Releases {
     }
 
     private boolean awaitsLog(Member member) {
-        return delays.last(member, WAITING_REPORTS).stream().anyMatch(Delays.Sample::awaitsLog);
+        return delays.last(member, WAITING_REPORTS).stream().anyMatch(Vitals::awaitsLog);
     }
 }

@@ -1,4 +1,4 @@
-package dev.tidewater.core.coordinator.demotion;
+package dev.tidewater.core.coordinator.steering;
 
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.membership.Member;

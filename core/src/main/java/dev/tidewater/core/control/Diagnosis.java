@@ -1,0 +1,175 @@
+package dev.tidewater.core.control;
+
+import dev.tidewater.core.control.Peers.Figure;
+import dev.tidewater.core.message.Bottleneck;
+import dev.tidewater.core.message.Effort;
+import dev.tidewater.core.message.WorkerMessage;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+
+/// Tells a slow machine from a hot one. A standby runs the same input elsewhere, so it shows what the work costs.
+/// An owner that is late is only hot if its events cost it about that much. See `journal/controller.md`.
+final class Diagnosis {
+    /// How many times its peers' pause or delay a slow writer has.
+    private static final int LATER = 3;
+    /// How many times its standbys' cost it has, and how many if it is not worth keeping bins on.
+    private static final double COSTLIER = 2;
+
+    private static final double FAR_COSTLIER = 4;
+    /// A pause counts from this share of the target, since an output meets one on each of its trips.
+    private static final double PAUSE_SHARE = 0.4;
+    /// A thread that is denied this share of the time is hardly running. A sleep hides up to half of a stop.
+    private static final double MOSTLY_DENIED = 0.35;
+    /// So many reports in a row show a grave fault.
+    private static final int FEW = 3;
+    /// A delay of so many times the target is grave.
+    private static final int GRAVE_TARGETS = 6;
+    /// A smaller delay has to show in the means of [#FEW] spans of so many reports.
+    private static final int SPAN = 4;
+
+    /// @param reason in words for an operator
+    record Finding(Verdict verdict, String reason) {}
+
+    /// Those of an owner's standbys that are not known to be slow.
+    ///
+    /// @param coverAll whether each of its bins has a warm one, so that none can be too costly to follow
+    record Standbys(List<Watched> writers, boolean coverAll) {}
+
+    private final long targetMs;
+
+    Diagnosis(long targetMs) {
+        this.targetMs = targetMs;
+    }
+
+    Optional<Finding> judge(Gauge owner, Peers peers, Supplier<Standbys> standbys) {
+        return stutter(owner, peers, standbys)
+                .or(() -> lateness(owner, peers, standbys))
+                .filter(_ -> !owner.isBackFromOneStall());
+    }
+
+    /// Its thread is stopped again and again. Most mild spells end within ten seconds, so those are waited out.
+    private Optional<Finding> stutter(Gauge owner, Peers peers, Supplier<Standbys> standbys) {
+        if (pauses(owner, FEW) < FEW) {
+            return Optional.empty();
+        }
+        double denied = owner.share(FEW, Effort::deniedUs);
+        boolean isGrave = denied >= MOSTLY_DENIED;
+        long pauseMs = owner.mean(0, FEW, Vitals::pauseMs);
+        if (!(isGrave ? standsOut(owner, peers) : pauses(owner, Gauge.KEPT) >= 0.8 * Gauge.KEPT)
+                || pauseMs <= LATER * peers.median(Figure.PAUSE_MS)) {
+            return Optional.empty();
+        }
+        // A call that blocks stops the standby too. But no call keeps a thread from being woken.
+        List<Watched> others = standbys.get().writers();
+        boolean isMachine = 2 * owner.share(FEW, Effort::oversleptUs) > denied
+                || pauseMs > LATER * peers.worst(others, Figure.PAUSE_MS);
+        return !isMachine || others.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new Finding(
+                        isGrave ? Verdict.CRIPPLED : Verdict.ERRATIC,
+                        "%s, and its thread keeps being stopped for %d ms"
+                                .formatted(Bottleneck.PROCESSOR.text(), pauseMs)));
+    }
+
+    /// Where all machines pause now and then, a few pauses in a row are chance, and it takes two seconds of them.
+    private boolean standsOut(Gauge owner, Peers peers) {
+        double usualMs = peers.median(Figure.LONGEST_PAUSE_MS);
+        return owner.howMany(FEW, report -> report.pauseMs() > LATER * usualMs) == FEW
+                || pauses(owner, 2 * Gauge.SECOND) == 2 * Gauge.SECOND;
+    }
+
+    private int pauses(Gauge gauge, int reports) {
+        return gauge.howMany(reports, report -> report.pauseMs() > PAUSE_SHARE * targetMs);
+    }
+
+    private Optional<Finding> lateness(Gauge owner, Peers peers, Supplier<Standbys> standbys) {
+        // A few reports cannot tell a bad link from one fetch that a broker has kept waiting.
+        boolean isGrave = growingMs(owner, 1) > GRAVE_TARGETS * targetMs && owner.bottleneck(FEW) != Bottleneck.NETWORK;
+        int span = isGrave ? 1 : SPAN;
+        int reports = FEW * span;
+        long lateMs = growingMs(owner, span);
+        if (lateMs <= targetMs || lateMs <= LATER * peers.median(Figure.LATE_MS)) {
+            return Optional.empty();
+        }
+        String symptom = "%s, and its bins were %d ms behind"
+                .formatted(owner.bottleneck(reports).text(), owner.mean(0, span, Vitals::lateMs));
+        if (2 * owner.howMany(reports, Vitals::isBusy) > reports) {
+            return cost(owner, reports, peers, standbys, symptom);
+        }
+        List<Watched> others = standbys.get().writers();
+        long punctual = others.stream()
+                .filter(other -> lateMs > LATER * peers.of(other, Figure.WORST_MS))
+                .count();
+        return 2 * punctual > others.size()
+                ? Optional.of(new Finding(Verdict.ERRATIC, symptom + " while their standbys kept up"))
+                : Optional.empty();
+    }
+
+    private static Optional<Finding> cost(
+            Gauge owner, int reports, Peers peers, Supplier<Standbys> standbys, String symptom) {
+        double costUs = owner.ownCostUs(reports);
+        if (costUs <= COSTLIER * peers.median(Figure.COST_US)) {
+            return Optional.empty();
+        }
+        Standbys others = standbys.get();
+        double standbysUs = peers.worst(others.writers(), Figure.COST_US);
+        boolean mostlyWaits = owner.share(reports, effort -> effort.deniedUs() + effort.diskUs()) >= MOSTLY_DENIED;
+        if (standbysUs == 0 || costUs <= COSTLIER * standbysUs || !(others.coverAll() || mostlyWaits)) {
+            return Optional.empty();
+        }
+        return Optional.of(new Finding(
+                costUs > FAR_COSTLIER * standbysUs ? Verdict.CRIPPLED : Verdict.COSTLY,
+                "%s, with events costing it %d times what they cost the standbys"
+                        .formatted(symptom, Math.round(costUs / standbysUs))));
+    }
+
+    /// The delay that its own bins have had in each of a few spans, or 0 if they are catching up.
+    private long growingMs(Gauge gauge, int span) {
+        long leastMs = lastingMs(gauge, span, Vitals::lateMs);
+        return leastMs == 0 || gauge.mean(0, span, Vitals::lateMs) < gauge.mean((FEW - 1) * span, span, Vitals::lateMs)
+                ? 0
+                : leastMs;
+    }
+
+    private long lastingMs(Gauge gauge, int span, ToLongFunction<Vitals> delay) {
+        long leastMs = gauge.has(FEW * span) ? Long.MAX_VALUE : 0;
+        for (int i = 0; i < FEW && leastMs > targetMs; i++) {
+            leastMs = Math.min(leastMs, gauge.mean(i * span, span, delay));
+        }
+        return leastMs > targetMs ? leastMs : 0;
+    }
+
+    /// Whether it shows nothing that would make it a bad place for more bins just now.
+    boolean isPunctual(Gauge gauge, Peers peers) {
+        return !stutters(gauge, peers)
+                && gauge.mean(0, FEW, Vitals::lateMs)
+                        <= Math.max((double) targetMs, LATER * peers.median(Figure.LATE_MS));
+    }
+
+    private boolean stutters(Gauge gauge, Peers peers) {
+        return pauses(gauge, FEW) == FEW && gauge.mean(0, FEW, Vitals::pauseMs) > LATER * peers.median(Figure.PAUSE_MS);
+    }
+
+    /// Whether a demoted writer could do a usual share of the work, however late.
+    boolean isAble(Watched writer, Peers peers) {
+        Gauge gauge = writer.gauge;
+        return gauge.share(Gauge.SECOND, effort -> effort.deniedUs() + effort.diskUs()) < MOSTLY_DENIED
+                && !(gauge.load() > Shedding.GOAL / 2
+                        && gauge.ownCostUs(2 * Gauge.SECOND) > COSTLIER * peers.median(Figure.COST_US));
+    }
+
+    /// Whether it also follows its bins about as promptly as the others follow theirs.
+    boolean isWell(Watched writer, Peers peers) {
+        long behindMs = writer.seat.standbysBehindMs();
+        long lateMs = lastingMs(writer.gauge, SPAN, Vitals::worstMs);
+        return isAble(writer, peers)
+                && !stutters(writer.gauge, peers)
+                && lateMs <= LATER * peers.median(Figure.WORST_MS)
+                && behindMs
+                        <= Math.max(
+                                (double) WorkerMessage.Followed.WARM_MS,
+                                LATER * peers.median(Figure.STANDBYS_BEHIND_MS));
+    }
+}

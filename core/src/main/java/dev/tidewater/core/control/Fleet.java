@@ -1,0 +1,52 @@
+package dev.tidewater.core.control;
+
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.plan.Slot;
+import java.util.List;
+
+/// What the [Controller] may ask about the cluster at one moment.
+public interface Fleet {
+    /// A writer that is being heard.
+    ///
+    /// @param bins how many it sends for
+    /// @param accepts whether it may be given bins, if it is not slow
+    /// @param isJudged whether its figures say anything about its machine, as they do not while its code is cold
+    /// @param isReceiving whether steps to it are under way
+    /// @param standbysBehindMs how much of their lanes the bins lack that it stands by for
+    /// @param restartedMs when its process replaced another, or long ago
+    record Seat(
+            Slot slot,
+            int bins,
+            boolean accepts,
+            boolean isJudged,
+            boolean isReceiving,
+            long standbysBehindMs,
+            long restartedMs) {}
+
+    /// A bin that a writer sends for.
+    ///
+    /// @param work the share of a usual writer's time that it has lately taken
+    /// @param isLeaving whether a step is to take it away already
+    /// @param warm the standbys that could take it at once
+    /// @param cold those that would have to catch up first
+    record OwnedBin(
+            LaneId lane,
+            int bin,
+            boolean isInExchange,
+            double work,
+            boolean isLeaving,
+            List<Slot> warm,
+            List<Slot> cold) {}
+
+    /// By worker and thread.
+    List<Seat> seats();
+
+    /// By lane and bin. It takes time for each, so it is asked only about a writer in trouble.
+    List<OwnedBin> binsOf(Slot owner);
+
+    /// Whether bins may leave a writer that is not slow.
+    boolean hasAutopilot();
+
+    /// Whether so many workers have missed heartbeats that none can be blamed.
+    boolean isStarved();
+}

@@ -1,0 +1,168 @@
+package dev.tidewater.core.control;
+
+import dev.tidewater.core.message.Bottleneck;
+import dev.tidewater.core.message.Effort;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+
+/// What one writer's recent reports add up to. A *load* is the share of its thread that its own bins ask for, which is
+/// above 1 if it cannot keep up.
+final class Gauge {
+    /// About ten seconds' worth.
+    static final int KEPT = 50;
+    /// About a second's worth.
+    static final int SECOND = 5;
+
+    /// Closings come in bursts, and count by their average over so long.
+    private static final double BACKGROUND_HORIZON_US = 30e6;
+    private static final double CLOSING_SHARE = 0.05;
+    /// A thread that gets through less of its input than this is taken to get through that much.
+    private static final double LEAST_PACE = 0.25;
+
+    /// A backlog adds to the load what it takes to clear it in so long, but at most this share.
+    private static final double CLEARING_MS = 10_000;
+
+    private static final double MOST_BACKLOG = 0.5;
+
+    private final Vitals[] ring = new Vitals[KEPT];
+    private int newest;
+    private int count;
+    /// How many of the last reports are from after bins last left it.
+    private int fresh;
+    /// How many of the last reports were busy, with no break.
+    private int busyRun;
+
+    private double background;
+
+    void add(Vitals report) {
+        newest = (newest + 1) % KEPT;
+        ring[newest] = report;
+        count = Math.min(count + 1, KEPT);
+        fresh = Math.min(fresh + 1, KEPT);
+        busyRun = report.isBusy() ? Math.min(busyRun + 1, KEPT) : 0;
+        Effort effort = report.effort();
+        background += (effort.backgroundUs() - background * effort.spanUs())
+                / Math.max(BACKGROUND_HORIZON_US, (double) effort.spanUs());
+    }
+
+    /// Notes that only this part of its bins is left.
+    void onBinsLeft(double keptShare) {
+        fresh = 0;
+        background *= keptShare;
+    }
+
+    boolean has(int reports) {
+        return count >= reports;
+    }
+
+    /// Whether its load is known again since bins left it.
+    boolean isSettled() {
+        return fresh >= Math.min(count, 3);
+    }
+
+    /// @param age 0 for the newest
+    Vitals report(int age) {
+        return ring[(newest - age + KEPT) % KEPT];
+    }
+
+    /// For how many reports it has been busy with the bins that it has now.
+    int busyReports() {
+        return Math.min(busyRun, fresh);
+    }
+
+    /// Over its last second, or over less if it has turned busy or lost bins in that time.
+    double load() {
+        int reports = Math.clamp(busyReports() >= 3 ? busyReports() : fresh, Math.min(count, 2), SECOND + 1) - 1;
+        if (reports < 1) {
+            return 0;
+        }
+        // The oldest report gives only the backlog to start from, which a broker's stall may have left.
+        double spanUs = sum(reports, report -> report.effort().spanUs());
+        long growthMs = report(0).effort().behindMs() - report(reports).effort().behindMs();
+        double pace = busyReports() > reports ? Math.max(LEAST_PACE, 1 - growthMs * 1_000 / spanUs) : 1;
+        double backlog = busyRun == 0 ? 0 : Math.min(report(0).effort().behindMs() / CLEARING_MS, MOST_BACKLOG);
+        return (share(reports, Effort::eventsUs) / pace + background()) * (1 + backlog);
+    }
+
+    /// The part of its load that timers and later stages make. If they never pause, the recent figure counts.
+    double background() {
+        return busyReports() == KEPT ? share(KEPT, Effort::backgroundUs) : background;
+    }
+
+    /// Whether timers or later stages have lately taken far more of its time than they usually do.
+    boolean isInClosing() {
+        return Math.max(share(2, Effort::backgroundUs), share(2 * SECOND, Effort::backgroundUs))
+                > background + CLOSING_SHARE;
+    }
+
+    /// Of its time in the last reports.
+    double share(int reports, ToLongFunction<Effort> us) {
+        return sum(reports, report -> us.applyAsLong(report.effort()))
+                / (double) Math.max(1, sum(reports, report -> report.effort().spanUs()));
+    }
+
+    /// What an item of its own bins has cost it, with any wait for a core or a disk.
+    double ownCostUs(int reports) {
+        return sum(reports, Vitals::ownUs)
+                / (double) Math.max(1, sum(reports, report -> report.effort().items()));
+    }
+
+    double standbyCostUs(int reports) {
+        return sum(reports, report -> report.effort().standbyUs())
+                / (double) Math.max(1, sum(reports, report -> report.effort().standbyItems()));
+    }
+
+    long mean(int fromAge, int reports, ToLongFunction<Vitals> figure) {
+        return sum(fromAge, reports, figure) / Math.clamp(count - fromAge, 1, reports);
+    }
+
+    long most(int reports, ToLongFunction<Vitals> figure) {
+        return IntStream.range(0, Math.min(count, reports))
+                .mapToLong(age -> figure.applyAsLong(report(age)))
+                .reduce(0, Math::max);
+    }
+
+    int howMany(int reports, Predicate<Vitals> test) {
+        return (int) sum(reports, report -> test.test(report) ? 1 : 0);
+    }
+
+    private long sum(int reports, ToLongFunction<Vitals> figure) {
+        return sum(0, reports, figure);
+    }
+
+    private long sum(int fromAge, int reports, ToLongFunction<Vitals> figure) {
+        long sum = 0;
+        for (int age = fromAge; age < Math.min(count, fromAge + reports); age++) {
+            sum += figure.applyAsLong(report(age));
+        }
+        return sum;
+    }
+
+    Bottleneck bottleneck(int reports) {
+        return Vitals.bottleneck(
+                IntStream.range(0, reports).mapToObj(this::report).toList());
+    }
+
+    /// A writer that has stood still only once gets as long again to catch up.
+    boolean isBackFromOneStall() {
+        long stallMs = 0;
+        long sinceMs = 0;
+        for (int age = 0; age < count - 1; age++) {
+            if (gapMs(age) > stallMs) {
+                stallMs = gapMs(age);
+                sinceMs = report(0).heardMs() - report(age).heardMs();
+            }
+        }
+        long longMs = stallMs / 4;
+        return sinceMs < stallMs
+                && IntStream.range(0, count - 1)
+                                .filter(age -> gapMs(age) > longMs)
+                                .count()
+                        == 1;
+    }
+
+    private long gapMs(int age) {
+        return report(age).heardMs() - report(age + 1).heardMs();
+    }
+}

@@ -1,0 +1,69 @@
+package dev.tidewater.core.control;
+
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToDoubleBiFunction;
+
+/// How the writers that are not known to be slow are doing at one moment. Each figure is worked out when first asked
+/// for.
+final class Peers {
+    /// A writer that has not reported for so long may be held up itself.
+    private static final long FRESH_MS = 400;
+
+    enum Figure {
+        PAUSE_MS((seen, reports) -> seen.gauge.mean(0, reports, Vitals::pauseMs)),
+        LONGEST_PAUSE_MS((seen, reports) -> seen.gauge.most(reports, Vitals::pauseMs)),
+        LATE_MS((seen, reports) -> seen.gauge.mean(0, reports, Vitals::lateMs)),
+        /// Of the bins that it follows too.
+        WORST_MS((seen, reports) -> seen.gauge.mean(0, reports, Vitals::worstMs)),
+        STANDBYS_BEHIND_MS((seen, _) -> seen.seat.standbysBehindMs()),
+        /// A standby does without small batches and waits for the disk, so its own bins may show more of the cost.
+        COST_US((seen, reports) -> Math.max(seen.gauge.ownCostUs(reports), seen.gauge.standbyCostUs(reports)));
+
+        @SuppressWarnings("ImmutableEnumChecker") // None of them captures anything.
+        private final ToDoubleBiFunction<Watched, Integer> of;
+
+        Figure(ToDoubleBiFunction<Watched, Integer> of) {
+            this.of = of;
+        }
+    }
+
+    private final List<Watched> owners;
+    private final long nowMs;
+    private final Map<Figure, Double> medians = new EnumMap<>(Figure.class);
+
+    Peers(List<Watched> owners, long nowMs) {
+        this.owners = owners;
+        this.nowMs = nowMs;
+    }
+
+    /// The worse of its last two reports and its last two seconds, so that a fault that all have just met shows.
+    double of(Watched peer, Figure figure) {
+        boolean isFresh = peer.gauge.has(1) && nowMs - peer.gauge.report(0).heardMs() <= FRESH_MS;
+        return isFresh
+                ? Math.max(figure.of.applyAsDouble(peer, 2), figure.of.applyAsDouble(peer, 2 * Gauge.SECOND))
+                : Double.POSITIVE_INFINITY;
+    }
+
+    /// The lower one, which for a writer in the upper half is about that of the others.
+    double median(Figure figure) {
+        return medians.computeIfAbsent(
+                figure,
+                _ -> owners.stream()
+                        .mapToDouble(peer -> of(peer, figure))
+                        .sorted()
+                        .skip(Math.max(0, owners.size() - 1) / 2)
+                        .findFirst()
+                        .orElse(Double.POSITIVE_INFINITY));
+    }
+
+    double worst(List<Watched> some, Figure figure) {
+        return some.stream().mapToDouble(peer -> of(peer, figure)).max().orElse(Double.POSITIVE_INFINITY);
+    }
+
+    /// The load that each would have if so many fewer shared it all.
+    double meanLoad(int fewer) {
+        return owners.stream().mapToDouble(peer -> peer.gauge.load()).sum() / Math.max(1, owners.size() - fewer);
+    }
+}

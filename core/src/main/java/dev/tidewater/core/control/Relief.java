@@ -1,0 +1,182 @@
+package dev.tidewater.core.control;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.message.Effort;
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.plan.Slot;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/// Takes the excess off hot and slow writers. Handing bins to their standbys costs next to nothing, and is done at
+/// once. Copying them takes the store's and the taker's time, so it waits until the need has lasted, and then rests.
+final class Relief {
+    /// Its steps have been read back within this time.
+    private static final long RECONSIDER_MS = 500;
+    /// A look at all of a writer's bins takes time, so one review has only so many, and a vain one is repeated later.
+    private static final int MOST_LOOKS = 16;
+
+    private static final long VAIN_MS = 1_000;
+    /// For how long a bin stays where its load has taken it. Load that comes and goes then moves other bins each
+    /// time, until every worker has some of each kind.
+    private static final long SETTLED_MS = 1_800_000;
+
+    /// For how long an excess lasts before it is copied, and how long the writer then rests.
+    private static final long PATIENCE_MS = 20_000;
+    /// The same where output is late meanwhile.
+    private static final long URGENT_PATIENCE_MS = 2_000;
+    /// Planning a copy looks at every bin, and the next has to count on it.
+    private static final long BETWEEN_COPIES_MS = 3_000;
+
+    /// A closing holds up the events whose timers are due. That is no overload unless it lasts for so many reports.
+    private static final int CLOSING_REPORTS = 5 * Gauge.SECOND;
+
+    private record Moved(long timeMs, LaneId lane, BinSet bins) {}
+
+    private record Stuck(Watched writer, Shedding shedding, boolean isUrgent) {}
+
+    private final long targetMs;
+    private final Deque<Moved> moves = new ArrayDeque<>();
+    private long copiedMs = Watched.NEVER;
+
+    Relief(long targetMs) {
+        this.targetMs = targetMs;
+    }
+
+    /// A writer that is late has to be busy for less time, and may have a lower load, since it has shown the harm.
+    private boolean isHot(Gauge gauge) {
+        if (gauge.busyReports() < 3) {
+            return false;
+        }
+        if (gauge.isInClosing() && gauge.busyReports() < CLOSING_REPORTS) {
+            return false;
+        }
+        boolean isLate = gauge.report(0).effort().behindMs() > targetMs;
+        return isLate
+                ? gauge.load() > Shedding.ROOMY
+                : gauge.busyReports() > Gauge.SECOND && gauge.load() > Shedding.HOT;
+    }
+
+    private boolean hasExcess(Watched writer, Fleet fleet) {
+        if (writer.seat.bins() == 0) {
+            return false;
+        }
+        return switch (writer.verdict) {
+            case null -> fleet.hasAutopilot() && writer.seat.isJudged() && isHot(writer.gauge);
+            case COSTLY -> isHot(writer.gauge);
+            case ERRATIC, CRIPPLED -> true;
+        };
+    }
+
+    /// @param takers those that may be given bins
+    void review(Fleet fleet, List<Watched> writers, Supplier<List<Watched>> takers, long nowMs, List<Remedy> remedies) {
+        List<Watched> due = new ArrayList<>();
+        for (Watched writer : writers) {
+            if (!hasExcess(writer, fleet)) {
+                writer.stuckSinceMs = writer.gauge.isSettled() ? Long.MAX_VALUE : writer.stuckSinceMs;
+            } else if (nowMs >= writer.dueMs) {
+                due.add(writer);
+            }
+        }
+        if (!due.isEmpty()) {
+            moves.removeIf(moved -> nowMs - moved.timeMs() > SETTLED_MS);
+            due.sort(Comparator.comparing((Watched writer) -> writer.verdict == null)
+                    .thenComparingDouble(writer -> -writer.gauge.load()));
+            relieve(fleet, due.subList(0, Math.min(due.size(), MOST_LOOKS)), takers.get(), nowMs, remedies);
+        }
+    }
+
+    private void relieve(Fleet fleet, List<Watched> due, List<Watched> takers, long nowMs, List<Remedy> remedies) {
+        Map<Slot, Watched> bySlot = new LinkedHashMap<>();
+        Map<Slot, Double> loads = new HashMap<>();
+        for (Watched taker : takers) {
+            bySlot.put(taker.slot, taker);
+            loads.put(taker.slot, taker.expectedLoad(nowMs));
+        }
+        double leastLoad = loads.values().stream().reduce(Double.MAX_VALUE, Math::min);
+        Map<LaneId, BinSet> moved = new HashMap<>();
+        moves.forEach(each -> moved.merge(each.lane(), each.bins(), BinSet::union));
+        List<Stuck> stuck = new ArrayList<>();
+        for (Watched writer : due) {
+            writer.dueMs = nowMs + (writer.verdict == null ? VAIN_MS : RECONSIDER_MS);
+            double load = writer.gauge.load();
+            if (leastLoad >= Shedding.ceiling(writer.verdict, load)) {
+                continue;
+            }
+            Shedding shedding = new Shedding(
+                    fleet.binsOf(writer.slot),
+                    load,
+                    writer.gauge.background(),
+                    writer.verdict,
+                    loads,
+                    bin -> moved.getOrDefault(bin.lane(), BinSet.EMPTY).contains(bin.bin()));
+            List<Remedy.Handful> handfuls = shedding.handfuls();
+            if (!handfuls.isEmpty()) {
+                writer.dueMs = nowMs + RECONSIDER_MS;
+                remedies.add(new Remedy.Hand(writer.slot, writer.verdict != null, handfuls));
+                handfuls.forEach(handful -> note(writer, handful.lane(), handful.bins(), nowMs));
+                loads.putAll(shedding.given());
+                shedding.given()
+                        .forEach((to, given) -> requireNonNull(bySlot.get(to)).promise(given, nowMs));
+            }
+            writer.stuckSinceMs = shedding.isStuck() ? Math.min(writer.stuckSinceMs, nowMs) : Long.MAX_VALUE;
+            boolean isUrgent = writer.verdict != null || load > Shedding.FULL;
+            long patienceMs = isUrgent ? URGENT_PATIENCE_MS : PATIENCE_MS;
+            if (shedding.isStuck() && nowMs - Math.max(writer.stuckSinceMs, writer.copiedMs) >= patienceMs) {
+                stuck.add(new Stuck(writer, shedding, isUrgent));
+            }
+        }
+        if (!stuck.isEmpty() && nowMs - copiedMs >= BETWEEN_COPIES_MS) {
+            copy(stuck, takers, nowMs, remedies);
+        }
+    }
+
+    private void note(Watched from, LaneId lane, BinSet bins, long nowMs) {
+        if (from.verdict == null) {
+            moves.add(new Moved(nowMs, lane, bins));
+        }
+    }
+
+    /// A copy is new work for its taker, which only an urgent one may take from its standbys' time.
+    private void copy(List<Stuck> stuck, List<Watched> takers, long nowMs, List<Remedy> remedies) {
+        Stuck first = stuck.getFirst();
+        boolean isSlow = first.writer().verdict != null;
+        Map<Slot, Double> rooms = new TreeMap<>();
+        for (Watched taker : takers) {
+            double load = taker.expectedLoad(nowMs);
+            double standbys = first.isUrgent() ? 0 : taker.gauge.share(Gauge.SECOND, Effort::standbyUs);
+            double room = Math.min(Shedding.ROOMY - load, Shedding.FULL - load - standbys);
+            if (room > 0 || first.writer().verdict == Verdict.CRIPPLED) {
+                rooms.put(taker.slot, Math.max(0, room));
+            }
+        }
+        double room = rooms.values().stream().mapToDouble(each -> each).sum();
+        double largestRoom = rooms.values().stream().reduce(0.0, Math::max);
+        Map<Slot, Map<LaneId, BinSet>> leaving = new TreeMap<>();
+        for (Stuck each : rooms.isEmpty() ? List.<Stuck>of() : stuck) {
+            Map<LaneId, BinSet> chosen = new TreeMap<>();
+            if (isSlow == (each.writer().verdict != null)) {
+                room -= each.shedding().chooseCopies(room, largestRoom, chosen);
+                each.writer().copiedMs = nowMs;
+            }
+            if (!chosen.isEmpty()) {
+                leaving.put(each.writer().slot, chosen);
+                chosen.forEach((lane, bins) -> note(each.writer(), lane, bins, nowMs));
+            }
+        }
+        if (!leaving.isEmpty()) {
+            copiedMs = nowMs;
+            rooms.keySet().removeAll(leaving.keySet());
+            remedies.add(new Remedy.Copy(leaving, isSlow, List.copyOf(rooms.keySet())));
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package dev.tidewater.core.control;
+
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.plan.Slot;
+import java.util.List;
+import java.util.Map;
+
+/// Something that the [Controller] has decided.
+public sealed interface Remedy {
+    /// The worker's machine is slow, so it is to get no bins.
+    ///
+    /// @param reason in words for an operator
+    record Demote(String worker, String reason) implements Remedy {}
+
+    /// The worker is well again, or is needed, and is to get its share back.
+    record Reinstate(String worker) implements Remedy {}
+
+    /// Bins are to go to writers that have them already.
+    ///
+    /// @param isSlow whether that is because of their owner's machine, and not of their load
+    record Hand(Slot from, boolean isSlow, List<Handful> handfuls) implements Remedy {}
+
+    /// Some of a lane's bins, and the standby that is to have them.
+    record Handful(LaneId lane, BinSet bins, Slot to, boolean isWarm) {}
+
+    /// Bins are to be copied to some of the takers, since their standbys have no room.
+    record Copy(Map<Slot, Map<LaneId, BinSet>> bins, boolean isSlow, List<Slot> takers) implements Remedy {}
+
+    /// Workers without bins are to get their share.
+    record Fill(List<String> workers) implements Remedy {}
+}

@@ -1,0 +1,129 @@
+package dev.tidewater.core.coordinator.steering;
+
+import dev.tidewater.core.control.Controller;
+import dev.tidewater.core.control.Remedy;
+import dev.tidewater.core.control.Vitals;
+import dev.tidewater.core.coordinator.cluster.ClusterLedger;
+import dev.tidewater.core.coordinator.cluster.ClusterRecord;
+import dev.tidewater.core.coordinator.context.CoordinatorContext;
+import dev.tidewater.core.coordinator.lanes.Lane;
+import dev.tidewater.core.coordinator.load.Loads;
+import dev.tidewater.core.coordinator.membership.Member;
+import dev.tidewater.core.coordinator.membership.Roster;
+import dev.tidewater.core.coordinator.planning.AutoPlanner;
+import dev.tidewater.core.coordinator.planning.RemedyPlanner;
+import dev.tidewater.core.coordinator.runtime.Every;
+import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.LaneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Runs the [Controller] for one term. Its moves become plans, and its demotions go to the cluster's ledger, where the
+/// next leader finds them.
+public final class Steering {
+    private static final Logger LOG = LoggerFactory.getLogger(Steering.class);
+    private static final long REVIEW_MS = 100;
+
+    public final Controller controller;
+
+    private final ClusterLedger ledger;
+    private final Roster roster;
+    private final Loads loads;
+    private final Function<LaneId, Lane> lanes;
+    private final RemedyPlanner planner;
+    private final AutoPlanner autoPlanner;
+    private final Clock clock;
+    private final ColdCode coldCode;
+    private final Every reviews = new Every(REVIEW_MS);
+
+    public Steering(
+            CoordinatorContext context,
+            Loads loads,
+            Function<LaneId, Lane> lanes,
+            RemedyPlanner planner,
+            AutoPlanner autoPlanner) {
+        this.ledger = context.ledger();
+        this.roster = context.roster();
+        this.loads = loads;
+        this.lanes = lanes;
+        this.planner = planner;
+        this.autoPlanner = autoPlanner;
+        this.clock = context.clock();
+        this.coldCode = new ColdCode(roster, clock);
+        this.controller = new Controller(context.settings().latencyTargetMs());
+        roster.demoted().putAll(ledger.state().demoted());
+        roster.demoted().keySet().forEach(worker -> controller.onDemoted(worker, clock.nowMs()));
+    }
+
+    public void onReport(long writer, Vitals report) {
+        Member member = roster.find(writer);
+        if (member != null && member.equals(roster.find(member.slot()))) {
+            controller.onReport(member.slot(), writer, report);
+        }
+    }
+
+    /// Takes in a writer's first heartbeat. One that keeps falling silent is not given bins to lose again.
+    public void onArrival(Member member) {
+        if (member.silences() > 1
+                && !roster.isStarved()
+                && ledger.state().format() >= Formats.FIFTH
+                && !roster.isDemoted(member)
+                && roster.takers().stream().anyMatch(other -> other.silences() == 0 && !roster.isDemoted(other))) {
+            controller.onDemoted(member.worker(), clock.nowMs());
+            demote(
+                    member.worker(),
+                    "it keeps falling silent, and has been evicted for that " + member.silences() + " times");
+        }
+    }
+
+    public void everySecond() {
+        coldCode.noteInput(roster.responsive().stream()
+                .flatMap(member -> loads.last(member).stream())
+                .anyMatch(load -> load.eventsPerSecond() > 0));
+    }
+
+    /// Each review has to see the steps of the one before.
+    public void review() {
+        if (ledger.hasUnread(ClusterRecord.Planned.class) || !reviews.isDue(clock.nowMs())) {
+            return;
+        }
+        LiveFleet fleet = new LiveFleet(
+                ledger.layout(),
+                roster,
+                loads,
+                lanes,
+                coldCode,
+                Set.copyOf(planner.takers()),
+                planner.promised(),
+                planner.hasAutopilot());
+        List<Remedy.Hand> hands = new ArrayList<>();
+        for (Remedy remedy : controller.review(fleet, clock.nowMs())) {
+            switch (remedy) {
+                case Remedy.Demote(String worker, String reason) -> demote(worker, reason);
+                case Remedy.Reinstate(String worker) -> reinstate(worker);
+                case Remedy.Hand hand -> hands.add(hand);
+                case Remedy.Copy copy -> planner.copy(copy);
+                case Remedy.Fill fill -> planner.fill(fill);
+            }
+        }
+        planner.hand(hands);
+    }
+
+    private void demote(String worker, String reason) {
+        LOG.info("Demoting {}: {}", worker, reason);
+        roster.demoted().put(worker, reason);
+        ledger.decide(new ClusterRecord.Demoted(worker, reason));
+    }
+
+    private void reinstate(String worker) {
+        LOG.info("{} may be given bins again", worker);
+        roster.demoted().remove(worker);
+        ledger.decide(new ClusterRecord.Demoted(worker, null));
+        autoPlanner.refill(worker);
+    }
+}

@@ -1,0 +1,141 @@
+package dev.tidewater.core.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.core.control.ModelFleet.Bin;
+import dev.tidewater.core.control.ModelFleet.Machine;
+import dev.tidewater.core.control.ModelFleet.Moved;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/// Eight workers in two lanes, each 36% busy.
+class ControllerTest {
+    private final ModelFleet fleet = warmFleet();
+    private final Machine first = fleet.machines.getFirst();
+
+    private static ModelFleet warmFleet() {
+        ModelFleet fleet = new ModelFleet(8, 4, 0.36, 1);
+        fleet.run(20_000);
+        return fleet;
+    }
+
+    private static void scale(Machine machine, double factor) {
+        List.copyOf(machine.bins).forEach(bin -> bin.scale(factor));
+    }
+
+    @Test
+    void aHotWorkerHandsOnlyItsExcessToItsStandbysWithinASecond() {
+        scale(first, 3);
+        fleet.run(1_000);
+        assertThat(first.demand()).isBetween(0.45, 0.7);
+
+        int moved = fleet.moves.size();
+        fleet.run(60_000);
+        assertThat(fleet.moves).hasSize(moved).noneMatch(Moved::isCopy);
+        assertThat(fleet.machines).allMatch(machine -> !machine.isDemoted && machine.behindMs < 1);
+    }
+
+    @Test
+    void withoutTheAutopilotItKeepsItsBinsAndIsNotTakenToBeSlow() {
+        fleet.hasAutopilot = false;
+        scale(first, 4);
+        fleet.run(60_000);
+        assertThat(first.behindMs).isGreaterThan(10_000);
+        assertThat(fleet.remedies).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, 45, true", "10, 45, false", "40, 195, false", "10, 0, true"})
+    void aSlowMachineLosesAllItsBinsWithoutTheAutopilotAndSoDoesASecond(int slowdown, long pauseMs, boolean isWarm) {
+        fleet.hasAutopilot = false;
+        fleet.bins.forEach(bin -> bin.isWarm = isWarm);
+        for (Machine machine : List.of(first, fleet.machines.getLast())) {
+            machine.slowdown = slowdown;
+            machine.pauseMs = pauseMs;
+            fleet.run(pauseMs > 0 ? 800 : 1_400);
+            assertThat(machine.bins).isEmpty();
+            assertThat(machine.isDemoted).isTrue();
+        }
+    }
+
+    @Test
+    void oneThatIsOnlyThreeTimesSlowerKeepsWhatItCanCarry() {
+        fleet.hasAutopilot = false;
+        first.slowdown = 3;
+        fleet.run(30_000);
+        assertThat(first.isDemoted).isTrue();
+        assertThat(first.demand()).isBetween(0.45, 0.7);
+        assertThat(first.behindMs).isLessThan(1);
+    }
+
+    @Test
+    void aMildStutterIsWaitedOutForSomeSecondsAndBorneWhileTheOthersAreFull() {
+        first.slowdown = 1.2;
+        first.pauseMs = 30;
+        fleet.run(7_000);
+        assertThat(fleet.remedies).isEmpty();
+        fleet.run(3_000);
+        assertThat(first.bins).isEmpty();
+
+        Arrays.fill(fleet.activity, 2.1);
+        fleet.run(8_000);
+        assertThat(first.isDemoted).isFalse();
+        fleet.run(120_000);
+        assertThat(first.demand()).isGreaterThan(0.5);
+        assertThat(fleet.remedies).filteredOn(Remedy.Demote.class::isInstance).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aWorkerThatIsWellAgainGetsItsShareBackInAMinuteOrInSecondsIfItIsNeeded(boolean isNeeded) {
+        fleet.hasAutopilot = false;
+        first.slowdown = 10;
+        first.pauseMs = 45;
+        fleet.run(2_000);
+        first.slowdown = 1;
+        first.pauseMs = 0;
+        Arrays.fill(fleet.activity, isNeeded ? 2.3 : 1);
+        fleet.run(8_000);
+        assertThat(first.bins.isEmpty()).isEqualTo(!isNeeded);
+        fleet.run(55_000);
+        assertThat(first.bins).isNotEmpty();
+    }
+
+    @Test
+    void aKeyThatNeedsAWholeThreadIsLeftAloneOnIt() {
+        Bin hot = first.bins.first();
+        hot.scale(1 / hot.load());
+        fleet.run(120_000);
+        assertThat(first.bins).containsExactly(hot);
+        assertThat(fleet.moves).hasSize(ModelFleet.BINS_EACH - 1);
+        assertThat(first.isDemoted).isFalse();
+    }
+
+    @Test
+    void binsAreCopiedOnlyIfTheirStandbysHaveNoRoomAndOnlyOnceThatHasLasted() {
+        List<Machine> lane = fleet.machines.subList(0, 4);
+        lane.forEach(machine -> scale(machine, 2.35));
+        fleet.run(15_000);
+        assertThat(fleet.remedies).isEmpty();
+
+        fleet.run(120_000);
+        assertThat(fleet.remedies.getFirst()).isInstanceOf(Remedy.Copy.class);
+        assertThat(fleet.moves).filteredOn(Moved::isCopy).noneMatch(move -> lane.contains(move.to()));
+        assertThat(fleet.machines).allMatch(machine -> machine.demand() < 0.8);
+    }
+
+    @Test
+    void theSameReportsGiveTheSameRemedies() {
+        ModelFleet twin = warmFleet();
+        for (ModelFleet each : List.of(fleet, twin)) {
+            each.machines.subList(0, 3).forEach(machine -> scale(machine, 3));
+            each.machines.getLast().slowdown = 10;
+            each.run(60_000);
+        }
+        assertThat(fleet.remedies).isNotEmpty().isEqualTo(twin.remedies);
+    }
+}

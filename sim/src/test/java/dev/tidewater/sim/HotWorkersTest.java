@@ -1,0 +1,141 @@
+package dev.tidewater.sim;
+
+import static dev.tidewater.sim.world.Scheduler.MS;
+import static dev.tidewater.sim.world.Scheduler.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.core.coordinator.view.MoveView;
+import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.core.model.KeyHash;
+import dev.tidewater.sim.LoadedScene.Extra;
+import dev.tidewater.sim.LoadedScene.Load;
+import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.cluster.WorkerNode;
+import dev.tidewater.sim.world.Dice;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/// Four workers with standbys, each of which begins with one lane. A lane's usual load takes 36% of a thread.
+@Tag("slow")
+class HotWorkersTest {
+    private static final int USUAL_PER_SECOND = 180;
+    private static final int KEYS = 1_000;
+
+    private final Dice dice = new Dice(4);
+
+    private static LoadedScene warmScene(Extra extra, boolean hasAutopilot) {
+        LoadedScene scene = new LoadedScene(
+                Setup.standard(4, 1), 4, 128, new Load(extra, KEYS, 4 * USUAL_PER_SECOND, 2 * MS, 4 * MS));
+        scene.cluster.workers().forEach(WorkerNode::restartRoomy);
+        scene.feed(20, 50);
+        var _ = scene.leader().autopilot(hasAutopilot);
+        scene.feed(3);
+        assertThat(scene.leader().status().binsWithoutStandby()).isZero();
+        return scene;
+    }
+
+    /// Sends each lane so many times its usual load.
+    private void feed(LoadedScene scene, int seconds, double... times) {
+        Map<Integer, List<String>> keys = IntStream.range(0, KEYS)
+                .mapToObj(number -> "k" + number)
+                .collect(Collectors.groupingBy(name -> {
+                    byte[] key = name.getBytes(UTF_8);
+                    return scene.world.layout().stage(0).laneOf(KeyHash.of(key, 0, key.length));
+                }));
+        double[] owed = new double[times.length];
+        for (int ms = 0; ms < seconds * 1_000; ms++) {
+            for (int lane = 0; lane < times.length; lane++) {
+                List<String> own = keys.getOrDefault(lane, List.of());
+                for (owed[lane] += times[lane] * USUAL_PER_SECOND / 1_000; owed[lane] >= 1; owed[lane]--) {
+                    scene.send(own.get(dice.below(own.size())));
+                }
+            }
+            scene.scheduler.runFor(SECOND / 1_000);
+        }
+    }
+
+    private static void assertThatNobodyIsBlamed(LoadedScene scene) {
+        assertThat(scene.leader().status().workers())
+                .allMatch(worker -> worker.demoted() == null && worker.evicted() == null);
+    }
+
+    @Test
+    void aWorkerWhoseLoadTriplesIsRelievedInTwoSecondsOfOnlyItsExcess() {
+        try (LoadedScene scene = warmScene(Extra.LATER_STAGE, true)) {
+            long fromMs = scene.nowMs();
+            feed(scene, 12, 3, 1, 1, 1);
+
+            assertThat(scene.waitMs(LoadedScene.ANSWERS, 1, fromMs, fromMs + 11_000))
+                    .isLessThan(300);
+            // A later stage waits for that, and then for its tenth of the full thread.
+            assertThat(scene.waitMs(LoadedScene.EXTRAS, 1, fromMs, fromMs + 11_000))
+                    .isLessThan(450);
+            for (String sink : List.of(LoadedScene.ANSWERS, LoadedScene.EXTRAS)) {
+                assertThat(scene.waitMs(sink, 0.99, fromMs + 2_000, fromMs + 11_000))
+                        .isLessThan(50);
+            }
+            assertThat(scene.leader().status().workers().getFirst().busy()).isBetween(0.4, 0.75);
+            assertThatNobodyIsBlamed(scene);
+        }
+    }
+
+    @Test
+    void withoutTheAutopilotItKeepsItsBinsAndCarriesItsPartOfTheNextPeak() {
+        try (LoadedScene scene = warmScene(Extra.NOTHING, false)) {
+            long fromMs = scene.nowMs();
+            feed(scene, 10, 3.3, 0.4, 0.4, 0.4);
+            assertThat(scene.waitMs(LoadedScene.ANSWERS, 1, fromMs, scene.nowMs()))
+                    .isGreaterThan(1_000);
+            feed(scene, 25, 2.2, 2.2, 2.2, 2.2);
+
+            assertThat(scene.waitMs(LoadedScene.ANSWERS, 0.99, fromMs + 30_000, fromMs + 34_000))
+                    .isLessThan(50);
+            assertThat(scene.leader().moves()).isEmpty();
+            assertThatNobodyIsBlamed(scene);
+        }
+    }
+
+    /// The other lanes are quieter meanwhile, which leaves the threads just the time to keep all standbys warm.
+    @Test
+    void aRushHourThatGoesRoundMovesNoBinTwice() {
+        try (LoadedScene scene = warmScene(Extra.NOTHING, true)) {
+            long fromMs = scene.nowMs();
+            for (int hour = 0; hour < 8; hour++) {
+                double[] times = {0.75, 0.75, 0.75, 0.75};
+                times[hour % 4] = 3;
+                feed(scene, 10, times);
+            }
+
+            List<MoveView> moves = scene.leader().moves();
+            assertThat(moves.stream().flatMapToInt(move -> move.bins().stream()).boxed())
+                    .isNotEmpty()
+                    .doesNotHaveDuplicates();
+            assertThat(scene.waitMs(LoadedScene.ANSWERS, 1, fromMs, fromMs + 79_000))
+                    .isLessThan(400);
+            assertThat(scene.waitMs(LoadedScene.ANSWERS, 0.99, fromMs + 40_000, fromMs + 79_000))
+                    .as("the second round")
+                    .isLessThan(50);
+            assertThatNobodyIsBlamed(scene);
+        }
+    }
+
+    /// Each closing keeps every thread busy for over a second.
+    @ParameterizedTest
+    @EnumSource(names = {"TIMERS", "LATER_WINDOWS"})
+    void closingsMoveNothing(Extra extra) {
+        try (LoadedScene scene = warmScene(extra, true)) {
+            scene.feed(30);
+            assertThat(scene.leader().moves()).isEmpty();
+            assertThat(scene.leader().status().workers())
+                    .extracting(StatusView.WorkerView::demoted)
+                    .containsOnlyNulls();
+        }
+    }
+}
