@@ -29,6 +29,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "`tidewater status` lists a problem."
+      - alert: TidewaterAwaitsSchema
+        expr: max by (job) (tidewater_schema_wait_seconds) > 30
+        labels: {severity: critical}
+        annotations:
+          summary: "Input waits for a schema. `tidewater schemas` says why."
       - alert: TidewaterRejectsInput
         expr: max by (job, topic, reason) (increase(tidewater_rejects_total[5m])) > 0
         labels: {severity: warning}

@@ -29,6 +29,10 @@ final class AvroCodec<T> implements Codec<T> {
     private final boolean isStored;
     private final DatumReader<T> reader;
     private final Schema schema;
+    /// That of the bytes which it reads.
+    private final Schema written;
+
+    private final boolean resolves;
     private final SpecificData writing;
     private final GenericData model;
 
@@ -40,16 +44,18 @@ final class AvroCodec<T> implements Codec<T> {
     private final Set<String> textClasses;
 
     AvroCodec(Schema schema, GenericData model) {
-        this(schema, model, Rules.ofCaller(), false);
+        this(schema, schema, model, Rules.ofCaller(), false);
     }
 
-    private AvroCodec(Schema schema, GenericData model, int rules, boolean isStored) {
+    private AvroCodec(Schema schema, Schema written, GenericData model, int rules, boolean isStored) {
         this.model = model;
         this.isStored = isStored;
 
         this.rules = rules;
         readsExactly = !isStored || (rules > Rules.FIRST && rules < Rules.FIFTH);
         this.schema = schema;
+        this.written = written;
+        resolves = !written.equals(schema);
         type = typeOf(schema);
         findsKeysByText = rules >= Rules.SIXTH && AvroMaps.occurIn(schema);
         nesting = new AvroNesting(schema);
@@ -58,7 +64,7 @@ final class AvroCodec<T> implements Codec<T> {
         GenericData reading = model instanceof SpecificData generated && rules >= Rules.FOURTH
                 ? AvroDecimals.asDeclared(generated, schema)
                 : model;
-        reader = Erasure.erase(reading.createDatumReader(schema));
+        reader = Erasure.erase(reading.createDatumReader(written, schema));
         writing = model instanceof SpecificData specific ? specific : SpecificData.get();
     }
 
@@ -124,7 +130,16 @@ final class AvroCodec<T> implements Codec<T> {
 
     @Override
     public Codec<T> forUse(Use use) {
-        return isStored == (use == Use.STORED) ? this : new AvroCodec<>(schema, model, rules, !isStored);
+        return isStored == (use == Use.STORED) ? this : new AvroCodec<>(schema, written, model, rules, !isStored);
+    }
+
+    Schema schema() {
+        return schema;
+    }
+
+    /// A codec that reads the bytes of another schema as values of this one.
+    AvroCodec<T> readingFrom(Schema other) {
+        return new AvroCodec<>(schema, other, model, rules, isStored);
     }
 
     @Override
@@ -184,13 +199,13 @@ final class AvroCodec<T> implements Codec<T> {
     private T read(byte[] bytes, int offset, int length) {
         BinaryDecoder in = DecoderFactory.get().binaryDecoder(bytes, offset, length, null);
         try {
-            int entries = readsExactly ? AvroBytes.check(schema, bytes, offset, length) : 0;
+            int entries = readsExactly ? AvroBytes.check(written, bytes, offset, length) : 0;
             T value = reader.read(null, in);
             if (!in.isEnd()) {
                 throw new IOException("bytes are left over");
             }
             // Two texts may give one key of a `java-key-class`, such as 7 and 007.
-            if (entries > 1 && !textClasses.isEmpty()) {
+            if (entries > 1 && !textClasses.isEmpty() && !resolves) {
                 byte[] kept = write(value);
                 if (AvroBytes.check(schema, kept, 0, kept.length) != entries) {
                     throw new IOException("a map has a key twice");

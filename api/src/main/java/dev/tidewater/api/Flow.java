@@ -10,6 +10,7 @@ import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.graph.OwnTimers;
 import dev.tidewater.api.graph.PartitionKeys;
 import dev.tidewater.api.graph.Rules;
+import dev.tidewater.api.registry.Schemas;
 import dev.tidewater.api.table.DeclaredTable;
 import java.time.Duration;
 import java.time.Instant;
@@ -55,11 +56,15 @@ public final class Flow {
 
     private static Graph define(Job job, Map<String, String> params, Flow flow) {
         Params given = new Params(params);
-        job.define(flow, given);
-        given.refuseUnread();
-        flow.sinks.forEach(Sink::finish);
-        Graph graph = new Graph(job.name(), List.copyOf(flow.nodes), Set.copyOf(flow.unguarded))
-                .reading(List.copyOf(flow.tables));
+        Schemas schemas = new Schemas();
+        Graph graph = schemas.during(() -> {
+            job.define(flow, given);
+            given.refuseUnread();
+            flow.sinks.forEach(Sink::finish);
+            return new Graph(job.name(), List.copyOf(flow.nodes), Set.copyOf(flow.unguarded))
+                    .reading(List.copyOf(flow.tables))
+                    .using(schemas);
+        });
         flow.tables.forEach(DeclaredTable::close);
         GraphRules.check(graph);
         return graph;
@@ -270,7 +275,8 @@ public final class Flow {
     }
 
     <K, V> KeyedStream<K, V> exchange(String name, List<Node.Feed> feeds, Codec<K> keyCodec, Codec<V> valueCodec) {
-        return add(id -> new Node.Exchange(id, feeds, name, erase(ProtobufKeys.around(keyCodec)), erase(valueCodec)));
+        Codec<Object> keys = erase(ProtobufKeys.around(keyCodec));
+        return add(id -> Schemas.inStage(name, () -> new Node.Exchange(id, feeds, name, keys, erase(valueCodec))));
     }
 
     boolean isSource(int node) {

@@ -3,6 +3,7 @@ package dev.tidewater.api;
 import dev.tidewater.api.graph.CodecFlaws;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.api.registry.Schemas;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +32,9 @@ final class GraphRules {
         }
         if (!graph.tables().isEmpty()) {
             rules.claim(graph.name() + ".tables", "Tidewater's own topic");
+        }
+        if (graph.schemas().isUsed()) {
+            rules.claim(Schemas.topicOf(graph.name()), "Tidewater's own topic");
         }
         graph.tableTopics().forEach(topic -> rules.claim(topic, "shared table"));
         graph.nodes().forEach(node -> rules.visit(graph, node));
@@ -63,8 +67,20 @@ final class GraphRules {
                 Set<String> states = new HashSet<>();
                 keyed.function().states().forEach(state -> checkUnique("state", state.name(), states));
             }
-            case Node.Sink sink -> claim(sink.topic(), "sink");
+            case Node.Sink sink -> {
+                claim(sink.topic(), "sink");
+                checkKeys(graph, sink);
+            }
             case Node.Transform _ -> {}
+        }
+    }
+
+    private static void checkKeys(Graph graph, Node.Sink sink) {
+        if (graph.rootOf(sink.id()) instanceof Node.Exchange stage
+                && graph.schemas().hasPlainKeys(stage.name())) {
+            throw new IllegalArgumentException(
+                    "sink '%s' would write the keys of stage '%s', which have no schema id: give it keys with sink(topic, value, codec).key(...)"
+                            .formatted(sink.topic(), stage.name()));
         }
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.graph.Outgoing;
 import dev.tidewater.api.graph.TopicCodecs;
+import dev.tidewater.api.registry.Schemas;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -32,7 +33,8 @@ public final class Sink<V> {
     <T> Sink(KeyedStream<?, V> stream, String topic, Function<V, T> value, Codec<T> codec) {
         this.stream = stream;
         this.topic = topic;
-        this.contents = new Contents<>(value, TopicCodecs.ofOutput(codec));
+        this.contents =
+                new Contents<>(value, Schemas.underSubject(topic + "-value", () -> TopicCodecs.ofOutput(codec)));
         this.packed = () -> stream.map(this::pack);
     }
 
@@ -54,14 +56,18 @@ public final class Sink<V> {
     /// order of time. To that end they pass through a stage of their own, `sink.TOPIC`, as after a `keyBy`.
     public <N> Sink<V> key(Function<V, N> key, Codec<N> keyCodec) {
         demandUnfinished();
-        packed = () -> stream.map(value -> new Side.Routed<>(key.apply(value), pack(value)))
+        packed = () -> Schemas.underSubject(topic + "-key", () -> packedBy(key, keyCodec));
+        return this;
+    }
+
+    private <N> KeyedStream<N, byte[]> packedBy(Function<V, N> key, Codec<N> keyCodec) {
+        return stream.map(value -> new Side.Routed<>(key.apply(value), pack(value)))
                 .keyBy(
                         "sink." + topic,
                         routed -> requireNonNull(routed.key(), "a sink's key is null"),
                         keyCodec,
                         Side.withoutKey(Codecs.bytes()))
                 .map(Side.Routed::value);
-        return this;
     }
 
     /// Has Kafka compact the topic, so that it keeps each key's last value for good.

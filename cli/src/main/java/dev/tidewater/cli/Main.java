@@ -45,6 +45,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             AutopilotCommand.class,
             UpgradeCommand.class,
             VersionsCommand.class,
+            SchemasCommand.class,
             SavepointCommand.class,
             ResizeCommand.class,
             SkipCommand.class,

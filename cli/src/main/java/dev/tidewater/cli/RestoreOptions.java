@@ -63,6 +63,12 @@ final class RestoreOptions {
                     "With --from, on another Kafka: states that this topic has all rows of a shared table that the savepoint lacks.")
     final List<String> wholeTables = new ArrayList<>();
 
+    @Option(
+            names = "--new-registry",
+            description =
+                    "With --from: forgets the savepoint's schemas, since all input from now on has another registry's ids.")
+    boolean isNewRegistry;
+
     @Option(names = "--move-keys", description = "With --from: lets keys move to other partitions of the sinks.")
     boolean movesKeys;
 
@@ -103,6 +109,7 @@ final class RestoreOptions {
             if (scratch != null
                     || !shard.equals(Shard.ALL)
                     || movesKeys
+                    || isNewRegistry
                     || undoes
                     || !earlyInput.isEmpty()
                     || !Stream.of(droppedState, droppedParams, newInput, wholeTables, lostOutput, sameMeaning, revived)
@@ -124,6 +131,7 @@ final class RestoreOptions {
                         Map.copyOf(earlyInput),
                         movesKeys,
                         Set.copyOf(lostOutput),
-                        Set.copyOf(wholeTables))));
+                        Set.copyOf(wholeTables)),
+                isNewRegistry));
     }
 }

@@ -119,6 +119,7 @@ final class UpgradeCommand extends Action {
             say("For that, coordinators start again and workers reload their bins, so output pauses as in a takeover.");
         }
         if (!dryRun) {
+            cluster.registerSinksOf(draft.change().next());
             String id = draft.store();
             Consumer<String> onDelay = reason -> say("Waiting: " + reason);
             if (wiring.revision() > known) {

@@ -60,15 +60,20 @@ public final class WriteOnceRecord {
 
     /// Returns the decided value, which is `value` unless another came first.
     public byte[] propose(byte[] value) {
+        createTopic();
+        append(value);
+        try (KafkaLog log = open()) {
+            return first(log);
+        }
+    }
+
+    /// Makes its topic, unless that exists.
+    public void createTopic() {
         new TopicSetup(topics)
                 .create(
                         List.of(new Topic(partition.topic(), 1, Topic.Use.LEDGER)),
                         Durability.SYNCED,
                         Durability.REPLICATED);
-        append(value);
-        try (KafkaLog log = open()) {
-            return first(log);
-        }
     }
 
     /// Nobody fences this writer, so it needs no transactional id.

@@ -1,7 +1,11 @@
 package dev.tidewater.node;
 
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.savepoint.SaveOrder;
+import dev.tidewater.core.schema.SchemaFact;
+import dev.tidewater.core.schema.SchemaWant;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.Config;
@@ -20,12 +24,16 @@ import dev.tidewater.node.job.StoredLogbook;
 import dev.tidewater.node.job.Trial;
 import dev.tidewater.node.job.VersionStore;
 import dev.tidewater.node.local.Directory;
+import dev.tidewater.node.schema.SchemaFetcher;
+import dev.tidewater.node.schema.SchemaLog;
+import dev.tidewater.node.schema.SinkSchemas;
 import dev.tidewater.state.format.StoreFile;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +52,7 @@ public final class Cluster {
         }
     }
 
-    private record Found(JobRecord job, JobCode code, Layout layout, KafkaConfig kafka) {}
+    private record Found(JobRecord job, JobCode code, Layout layout, KafkaConfig kafka, SchemaFetcher schemas) {}
 
     private final Config config;
     private final @Nullable Path jars;
@@ -105,7 +113,8 @@ public final class Cluster {
                     .ifPresent(newest -> {
                         Layout layout = new Layout(newest.wired(known.layout.graph()), known.job.spec());
                         if (layout.revision() > known.layout.revision()) {
-                            found = new Found(newest, known.code, layout, newest.bind(known.kafka, layout));
+                            found = new Found(
+                                    newest, known.code, layout, newest.bind(known.kafka, layout), known.schemas);
                         }
                     });
         }
@@ -124,7 +133,7 @@ public final class Cluster {
     public synchronized void update(JobRecord job) {
         Found known = find();
         Layout layout = new Layout(job.wired(known.layout.graph()), job.spec());
-        found = new Found(job, known.code, layout, job.bind(known.kafka, layout));
+        found = new Found(job, known.code, layout, job.bind(known.kafka, layout), known.schemas);
     }
 
     public CheckpointStore openStore() throws IOException {
@@ -151,7 +160,15 @@ public final class Cluster {
     /// The job's later versions.
     public VersionStore versions() {
         Path scratch = jars == null ? Path.of(System.getProperty("java.io.tmpdir")) : jars;
-        return new VersionStore(job(), find().code, layout().graph(), job().store(config), scratch);
+        return new VersionStore(job(), find().code, layout().graph(), job().store(config), scratch)
+                .withSchemas(find().schemas::serve);
+    }
+
+    /// Fixes the ids of a new version's schemas. Call it before the version is stored.
+    public void registerSinksOf(Graph version) {
+        try (Topics topics = Topics.open(kafka())) {
+            SinkSchemas.ensure(config, topics, job(), version);
+        }
     }
 
     /// Refuses a job that cannot run until it has been migrated.
@@ -177,10 +194,22 @@ public final class Cluster {
                 job = jars == null ? job : RestoredRecord.regain(job, complete, topics);
                 JobCode hosted = code.hosted(job);
                 Layout layout = job.layout(hosted, complete);
-                found = new Found(job, hosted, layout, job.bind(topics.pinned(), layout));
+                SchemaFetcher schemas = new SchemaFetcher(job.store(complete), job.id(), this::findSchema);
+                schemas.serve(layout.graph(), JobVersion.FIRST_ID);
+                found = new Found(job, hosted, layout, job.bind(topics.pinned(), layout), schemas);
             }
         }
         return found;
+    }
+
+    /// A node has the leader fetch a schema that the store lacks. A command takes only what the job has settled.
+    private Optional<SchemaFact> findSchema(SchemaWant want) throws IOException {
+        if (jars != null) {
+            return operator().schemas().find(want);
+        }
+        try (Topics topics = Topics.open(kafka())) {
+            return new SchemaLog(topics, job(), job().store(config)).read().answerTo(want);
+        }
     }
 
     /// Asks the API for what the settings leave out.

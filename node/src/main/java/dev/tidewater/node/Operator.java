@@ -62,6 +62,10 @@ public final class Operator {
         return new SavepointCalls(client);
     }
 
+    public SchemaCalls schemas() {
+        return new SchemaCalls(client);
+    }
+
     public ResizeCalls resizes() {
         return new ResizeCalls(client);
     }

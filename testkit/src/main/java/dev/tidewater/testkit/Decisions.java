@@ -4,17 +4,22 @@ import dev.tidewater.api.guard.Failure;
 import dev.tidewater.api.guard.Guard;
 import dev.tidewater.api.guard.InputId;
 import dev.tidewater.api.guard.Limits;
+import dev.tidewater.api.registry.SchemaAwaited;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// Decides which inputs a reference run rejects for what the job's code does with them. It follows a cluster's recorded
 /// decisions, and otherwise judges a failure as a worker does. Threads may share it.
 public final class Decisions {
+    private static final Duration SCHEMA_PATIENCE = Duration.ofSeconds(30);
+    private static final Duration SCHEMA_POLL = Duration.ofMillis(5);
+
     private record Place(int stage, InputId input) {}
 
     private final Map<Place, String> reasons = new ConcurrentHashMap<>();
@@ -55,7 +60,7 @@ public final class Decisions {
             return decided;
         }
         Guard guard = Guard.ofThisThread();
-        Failure failure = Failure.of(guard.run(call), guard, call);
+        Failure failure = Failure.of(runWithSchemas(timeMs, call), guard, call);
         if (failure != null && failure.kind() != Failure.Kind.CERTAIN && catchUp != null) {
             catchUp.accept(this);
             decided = recorded(stage, timeMs, cause);
@@ -77,6 +82,25 @@ public final class Decisions {
                     failure.thrown());
         }
         return failure == null ? null : failure.reason();
+    }
+
+    /// Makes a guarded call, and returns what it threw. A cluster may not have come to a schema yet, so its check waits
+    /// for one a while.
+    @Nullable
+    Throwable runWithSchemas(long timeMs, Runnable call) {
+        long startNs = System.nanoTime();
+        while (true) {
+            Throwable thrown = Guard.ofThisThread().run(call);
+            if (thrown == null || !SchemaAwaited.isIn(thrown)) {
+                return thrown;
+            }
+            if (catchUp == null || System.nanoTime() - startNs > SCHEMA_PATIENCE.toNanos()) {
+                throw new IllegalStateException(
+                        "the input of %s waits, since %s".formatted(Instant.ofEpochMilli(timeMs), thrown.getMessage()),
+                        thrown);
+            }
+            LockSupport.parkNanos(SCHEMA_POLL.toNanos());
+        }
     }
 
     private @Nullable String recorded(int stage, long timeMs, byte[] cause) {

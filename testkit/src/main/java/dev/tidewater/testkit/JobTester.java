@@ -45,6 +45,7 @@ public final class JobTester {
     /// Oldest first.
     private final List<Graph> versions = new ArrayList<>();
 
+    private final TestedRegistry registry = new TestedRegistry();
     private final Instance live;
     private final Instance replay;
     private final TestedTables tables;
@@ -67,15 +68,15 @@ public final class JobTester {
         live = new Instance(graphs);
         replay = new Instance(graphs);
         replay.keepStateCold();
-        tables = new TestedTables(graph(), List.of(live.tables, replay.tables));
+        tables = new TestedTables(graph(), registry, List.of(live.tables, replay.tables));
     }
 
     public JobTester(Supplier<? extends Job> job) {
         this(job, Map.of());
     }
 
-    private static Graph define(Supplier<? extends Job> job, Map<String, String> params) {
-        return FixedDefaults.during(() -> Flow.graphOf(job.get(), params));
+    private Graph define(Supplier<? extends Job> job, Map<String, String> params) {
+        return registry.serve(FixedDefaults.during(() -> Flow.graphOf(job.get(), params)));
     }
 
     private Graph graph() {
@@ -147,12 +148,13 @@ public final class JobTester {
     }
 
     private void encodeAndSend(Node.Source source, long stampMs, Object key, Object value, Headers headers) {
-        sendTo(
-                source,
-                stampMs,
-                FixedDefaults.during(() -> Codecs.encode(source.keyCodec(), key)),
-                FixedDefaults.during(() -> Codecs.encode(source.valueCodec(), value)),
-                headers);
+        sendTo(source, stampMs, encode(source.keyCodec(), key), encode(source.valueCodec(), value), headers);
+    }
+
+    /// The bytes that a producer with this codec would write, for [#sendBytes]. With [Codecs#registry], its schema gets
+    /// an id in the tester's own registry, so a test can send records of older or newer schemas than the job's.
+    public <T> byte[] encode(Codec<T> codec, T value) {
+        return FixedDefaults.during(() -> Codecs.encode(registry.clientOf(codec), value));
     }
 
     private void sendTo(
@@ -168,7 +170,7 @@ public final class JobTester {
         if (tables.has(topic)) {
             tables.send(topic, timeMs, key, null);
         } else {
-            sendBytes(topic, Codecs.encode(source(topic).keyCodec(), key), null);
+            sendBytes(topic, encode(source(topic).keyCodec(), key), null);
         }
     }
 
@@ -251,8 +253,8 @@ public final class JobTester {
         List<Output> written = written(topic);
         return FixedDefaults.during(() -> written.stream()
                 .map(output -> new Written<K, V>(
-                        Codecs.decode(keyCodec, requireNonNull(output.key())),
-                        output.value() == null ? null : Codecs.decode(valueCodec, output.value()),
+                        Codecs.decode(registry.clientOf(keyCodec), requireNonNull(output.key())),
+                        output.value() == null ? null : Codecs.decode(registry.clientOf(valueCodec), output.value()),
                         output.headers(),
                         output.timeMs()))
                 .toList());

@@ -266,8 +266,10 @@ final class StageRun {
         if (RejectedChange.isSentBy(version.graph(), root)) {
             Supplier<Step> marked =
                     () -> settle(() -> call.apply(each -> each.receive(root.id(), RejectedChange.MARK, envelope)));
-            if (guard.run(() ->
-                            step[0] = JobEnvironment.callWith(version.graph().loader(), marked))
+            if (decisions.runWithSchemas(
+                            timeMs,
+                            () -> step[0] =
+                                    JobEnvironment.callWith(version.graph().loader(), marked))
                     == null) {
                 step[0].commit(onOutput, onExchange);
             }

@@ -19,9 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class TestedTables {
     private final Map<String, DeclaredTable<?, ?>> declared = new HashMap<>();
     private final List<TableHistory> histories;
+    private final TestedRegistry registry;
     private boolean isLoading = true;
 
-    TestedTables(Graph graph, List<TableHistory> histories) {
+    TestedTables(Graph graph, TestedRegistry registry, List<TableHistory> histories) {
+        this.registry = registry;
         this.histories = histories;
         takeCodecsOf(graph);
     }
@@ -49,8 +51,8 @@ final class TestedTables {
     }
 
     @SuppressWarnings("unchecked")
-    private static byte[] encode(Codec<?> codec, Object value) {
-        return FixedDefaults.during(() -> Codecs.encode((Codec<Object>) codec, value));
+    private byte[] encode(Codec<?> codec, Object value) {
+        return FixedDefaults.during(() -> Codecs.encode(registry.clientOf((Codec<Object>) codec), value));
     }
 
     void sendBytes(String topic, long clockMs, byte @Nullable [] key, byte @Nullable [] value) {

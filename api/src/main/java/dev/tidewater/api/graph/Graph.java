@@ -2,6 +2,7 @@ package dev.tidewater.api.graph;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.api.registry.Schemas;
 import dev.tidewater.api.table.DeclaredTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.stream.IntStream;
 /// @param rules the number of the [Rules] by which they run
 /// @param wiring the job's, which may have more than this version uses
 /// @param tables the shared tables that its functions may read
+/// @param schemas what its codecs need of a registry
 public record Graph(
         String name,
         List<Node> nodes,
@@ -23,13 +25,23 @@ public record Graph(
         int rules,
         Numbering numbering,
         Wiring wiring,
-        List<DeclaredTable<?, ?>> tables) {
+        List<DeclaredTable<?, ?>> tables,
+        Schemas schemas) {
     /// The largest key and value, together, of an output or a piece of state. A larger one rejects its input.
     public static final int MAX_RECORD_BYTES = 4 << 20;
 
     /// A job's first version.
     public Graph(String name, List<Node> nodes, Set<Integer> unguarded, ClassLoader loader, int rules) {
-        this(name, nodes, unguarded, loader, rules, Numbering.byPlace(nodes), Wiring.of(nodes), List.of());
+        this(
+                name,
+                nodes,
+                unguarded,
+                loader,
+                rules,
+                Numbering.byPlace(nodes),
+                Wiring.of(nodes),
+                List.of(),
+                new Schemas());
     }
 
     /// Operators run with the context class loader and the rules that they were declared with.
@@ -43,12 +55,17 @@ public record Graph(
 
     /// The same operators, for the engine to run by other rules.
     public Graph under(int otherRules) {
-        return new Graph(name, nodes, unguarded, loader, otherRules, numbering, wiring, tables);
+        return new Graph(name, nodes, unguarded, loader, otherRules, numbering, wiring, tables, schemas);
     }
 
     /// The same operators, with these shared tables.
     public Graph reading(List<DeclaredTable<?, ?>> shared) {
-        return new Graph(name, nodes, unguarded, loader, rules, numbering, wiring, shared);
+        return new Graph(name, nodes, unguarded, loader, rules, numbering, wiring, shared, schemas);
+    }
+
+    /// The same operators, whose codecs have found these.
+    public Graph using(Schemas found) {
+        return new Graph(name, nodes, unguarded, loader, rules, numbering, wiring, tables, found);
     }
 
     public List<String> tableTopics() {
@@ -57,7 +74,7 @@ public record Graph(
 
     /// The same operators, as a later version of a job.
     public Graph numbered(Numbering inherited) {
-        return new Graph(name, nodes, unguarded, loader, rules, inherited, wiring, tables);
+        return new Graph(name, nodes, unguarded, loader, rules, inherited, wiring, tables, schemas);
     }
 
     /// The same in a job whose wiring [Wiring#covers] it. Each stage that it lacks gets a root with no operators.
@@ -68,7 +85,7 @@ public record Graph(
                 all.add(Vacancy.root(all.size(), stage));
             }
         }
-        return new Graph(name, List.copyOf(all), unguarded, loader, rules, numbering, whole, tables);
+        return new Graph(name, List.copyOf(all), unguarded, loader, rules, numbering, whole, tables, schemas);
     }
 
     /// Whether a root stands for a source that an upgrade is adding, and no version so far has had. Its events wait

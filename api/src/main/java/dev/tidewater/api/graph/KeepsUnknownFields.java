@@ -1,4 +1,9 @@
 package dev.tidewater.api.graph;
 
-/// Marks a codec that writes a value again with the fields that it had read without knowing them.
-public interface KeepsUnknownFields {}
+/// A codec whose values keep the fields that it does not know, so that a later version finds them in state.
+public interface KeepsUnknownFields {
+    /// A codec around another does so only if that one does.
+    default boolean keepsUnknownFields() {
+        return true;
+    }
+}

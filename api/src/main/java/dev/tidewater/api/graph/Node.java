@@ -4,6 +4,7 @@ import dev.tidewater.api.Codec;
 import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.Partitioning;
 import dev.tidewater.api.Use;
+import dev.tidewater.api.registry.Schemas;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -76,7 +77,8 @@ public sealed interface Node {
         }
 
         public Sink {
-            codec = TopicCodecs.ofOutput(codec);
+            Codec<Object> declared = codec;
+            codec = Schemas.underSubject(topic + "-value", () -> TopicCodecs.ofOutput(declared));
         }
 
         public Sink(int id, int input, String topic, Codec<Object> codec) {

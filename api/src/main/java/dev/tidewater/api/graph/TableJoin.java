@@ -31,7 +31,8 @@ public record TableJoin(String name, String topic, long delayMs) {
     public static List<String> lackingFields(Graph old, Graph next, Collection<String> dropped) {
         List<String> obstacles = new ArrayList<>();
         for (TableJoin join : in(next)) {
-            if (join.hasRowsFrom(old, dropped) && !(join.codecIn(old) instanceof KeepsUnknownFields)) {
+            if (join.hasRowsFrom(old, dropped)
+                    && !(join.codecIn(old) instanceof KeepsUnknownFields codec && codec.keepsUnknownFields())) {
                 List<String> gained = gained(
                                 join.codecIn(old).storedForm(),
                                 join.codecIn(next).storedForm())

@@ -2,6 +2,7 @@ package dev.tidewater.api.guard;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.tidewater.api.registry.SchemaAwaited;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -87,7 +88,7 @@ public record Failure(Kind kind, Throwable thrown) {
             // A class whose initialiser once ran out of room is broken for the life of this process.
             case ExceptionInInitializerError _ ->
                 says(thrown, "OutOfMemoryError", "StackOverflowError", "LimitExceeded");
-            case LimitExceeded.Tainted _ -> true;
+            case LimitExceeded.Tainted _, SchemaAwaited _ -> true;
             // The disk failed under a mapped file, or under the job's jar.
             case InternalError _ -> says(thrown, "unsafe memory access");
             case ClassNotFoundException _ -> thrown.getCause() instanceof IOException;

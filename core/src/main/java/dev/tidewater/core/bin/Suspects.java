@@ -5,6 +5,7 @@ import dev.tidewater.api.guard.Failure;
 import dev.tidewater.api.guard.InputId;
 import dev.tidewater.api.guard.LimitExceeded;
 import dev.tidewater.api.guard.LoneTry;
+import dev.tidewater.api.registry.SchemaAwaited;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.RejectReason;
@@ -186,6 +187,10 @@ public final class Suspects {
         }
         if (failure.kind() == Failure.Kind.CERTAIN) {
             return failure.reason();
+        }
+        if (SchemaAwaited.isIn(failure.thrown())) {
+            step.isCold = true;
+            return null;
         }
         step.release();
         hasNew = true;

@@ -3,6 +3,7 @@ package dev.tidewater.node.config;
 import static dev.tidewater.node.config.Setting.BROKER_PREFIX;
 import static dev.tidewater.node.config.Setting.KAFKA_PREFIX;
 import static dev.tidewater.node.config.Setting.PARAM_PREFIX;
+import static dev.tidewater.node.config.Setting.REGISTRY_PREFIX;
 
 import dev.tidewater.kafka.ClientProperties;
 import dev.tidewater.kafka.KafkaConfig;
@@ -27,7 +28,8 @@ final class Lines {
         }
         Setting<?> setting = Setting.named(name);
         if (setting == null
-                && Stream.of(PARAM_PREFIX, KAFKA_PREFIX, BROKER_PREFIX).noneMatch(name::startsWith)) {
+                && Stream.of(PARAM_PREFIX, KAFKA_PREFIX, BROKER_PREFIX, REGISTRY_PREFIX)
+                        .noneMatch(name::startsWith)) {
             throw new IllegalArgumentException(
                     ClientProperties.names().contains(name)
                             ? "write Kafka's property '%s' as '%s%s'".formatted(name, KAFKA_PREFIX, name)
@@ -40,6 +42,8 @@ final class Lines {
                 checkPath(setting, value);
             } else if (name.startsWith(KAFKA_PREFIX)) {
                 checkKafka(name.substring(KAFKA_PREFIX.length()), value);
+            } else if (name.startsWith(REGISTRY_PREFIX)) {
+                checkRegistry(name.substring(REGISTRY_PREFIX.length()), value);
             }
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(name + ": " + e.getMessage(), e);
@@ -62,6 +66,14 @@ final class Lines {
                                     KafkaConfig.PLUGIN_PREFIX));
         }
         ClientProperties.check(property, value);
+    }
+
+    private static void checkRegistry(String property, String value) {
+        if (!RegistryProperties.names().contains(property)) {
+            throw new IllegalArgumentException("Tidewater uses no such property; the nearest is '%s%s'"
+                    .formatted(REGISTRY_PREFIX, nearest(property, RegistryProperties.names())));
+        }
+        RegistryProperties.check(property, value);
     }
 
     /// The same check, for a value that comes from no file.

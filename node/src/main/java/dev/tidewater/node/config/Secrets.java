@@ -6,7 +6,8 @@ import java.util.regex.Pattern;
 /// Recognises secrets in settings, to keep them out of messages and off command lines.
 public final class Secrets {
     private static final String NAME =
-            "(?i)[\\w.-]*(password|passphrase|secret[\\w.]*|jaas\\.config|keystore\\.key|sessiontoken)";
+            "(?i)[\\w.-]*(password|passphrase|secret[\\w.]*|jaas\\.config|keystore\\.key|sessiontoken"
+                    + "|auth\\.user\\.info|auth\\.token)";
     private static final Pattern FLAG = Pattern.compile("-D" + NAME + "=");
     private static final Pattern LOGIN = Pattern.compile("^(.*?://)?.*@", Pattern.DOTALL);
     private static final Pattern S3_URL =

@@ -29,6 +29,9 @@ public final class Setting<T> {
     /// Starts the name of each Kafka server property, for Tidewater's own brokers.
     public static final String BROKER_PREFIX = "broker.";
 
+    /// Starts the name of each of the [RegistryProperties].
+    public static final String REGISTRY_PREFIX = "registry.";
+
     public static final long LEAST_MEMORY = 256 << 20;
 
     private static final Map<String, Setting<?>> ALL = new LinkedHashMap<>();
@@ -58,6 +61,8 @@ public final class Setting<T> {
     public static final Setting<List<InetSocketAddress>> KAFKA =
             of("kafka", listOf(Values::address), null, "the brokers, as HOST:PORT,HOST:PORT");
 
+    public static final Setting<List<URI>> REGISTRY =
+            of("registry", listOf(RegistryProperties::url), null, "the schema registry, as https://HOST:PORT");
     public static final Setting<String> STORE_ROUTE =
             of("store-route", Secrets::plainStore, null, "this node's own way to the same store");
     public static final Setting<String> TOKEN_FILE =

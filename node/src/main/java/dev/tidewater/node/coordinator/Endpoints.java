@@ -35,6 +35,7 @@ import dev.tidewater.node.http.Route;
 import dev.tidewater.node.http.Route.Access;
 import dev.tidewater.node.http.Standing;
 import dev.tidewater.node.job.VersionStore;
+import dev.tidewater.node.schema.SchemaDesk;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.HashMap;
@@ -56,13 +57,16 @@ final class Endpoints {
     private final Supplier<VersionStore> versions;
     private final CoordinatorLoop loop;
     private final Supplier<List<String>> brokerProblems;
+    private final Supplier<SchemaDesk> schemas;
     private volatile int foundRevision;
 
     Endpoints(
             Cluster cluster,
             Supplier<VersionStore> versions,
             CoordinatorLoop loop,
-            Supplier<List<String>> brokerProblems) {
+            Supplier<List<String>> brokerProblems,
+            Supplier<SchemaDesk> schemas) {
+        this.schemas = schemas;
         this.brokerProblems = brokerProblems;
         this.cluster = cluster;
         this.versions = versions;
@@ -115,7 +119,8 @@ final class Endpoints {
                         "/api/resize/cancel",
                         _ -> loop.command(leader -> leader.resizes().cancel())),
                 post("/api/autopilot", this::autopilot, "on"));
-        return Stream.concat(own.stream(), new SavepointEndpoints(loop).routes())
+        return Stream.of(own.stream(), new SavepointEndpoints(loop).routes(), new SchemaEndpoints(schemas).routes())
+                .flatMap(Function.identity())
                 .toList();
     }
 
@@ -141,7 +146,7 @@ final class Endpoints {
     }
 
     private StatusView status(Coordinator leader) {
-        return leader.status().with(brokerProblems.get());
+        return leader.status().with(brokerProblems.get()).with(schemas.get().problems());
     }
 
     private Reply metrics(UnaryOperator<StatusView> shown) {
@@ -153,7 +158,10 @@ final class Endpoints {
         }
         Optional<Metrics.Figures> figures = loop.leads()
                 ? loop.view(leader -> leader.isLeader()
-                        ? Optional.of(new Metrics.Figures(shown.apply(status(leader)), leader.top()))
+                        ? Optional.of(new Metrics.Figures(
+                                shown.apply(status(leader)),
+                                leader.top(),
+                                schemas.get().view()))
                         : Optional.empty())
                 : Optional.empty();
         return Reply.text(Metrics.text(figures));

@@ -8,6 +8,7 @@ import dev.tidewater.core.coordinator.view.StatusView.WorkerView;
 import dev.tidewater.core.coordinator.view.StuckView;
 import dev.tidewater.core.coordinator.view.TopView;
 import dev.tidewater.core.message.Account;
+import dev.tidewater.core.schema.SchemasView;
 import dev.tidewater.core.state.StoreUse;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.List;
@@ -19,7 +20,7 @@ import java.util.function.Function;
 
 /// The status as Prometheus's metrics. A standby reports only that it is one, so nothing is counted twice.
 final class Metrics {
-    record Figures(StatusView status, TopView top) {}
+    record Figures(StatusView status, TopView top, SchemasView schemas) {}
 
     private final Scrape scrape = new Scrape();
 
@@ -31,6 +32,7 @@ final class Metrics {
         metrics.one("leader", "Whether this coordinator leads.", bit(figures.isPresent()));
         figures.ifPresent(known -> {
             metrics.cluster(known.status());
+            metrics.schemas(known.schemas());
             StageMetrics.addLoad(metrics.scrape, known.top());
         });
         return metrics.scrape.text();
@@ -64,6 +66,26 @@ final class Metrics {
                 "savepoint_timestamp_seconds",
                 "The logical time of the newest whole savepoint, or 0.",
                 savepoints.newestWhole().map(run -> run.timeMs() / 1000).orElse(0L));
+    }
+
+    private void schemas(SchemasView schemas) {
+        one(
+                "schemas",
+                "The registry's schemas that the job has stored.",
+                schemas.known().size());
+        one(
+                "schemas_awaited",
+                "Schemas that inputs wait for.",
+                schemas.awaited().size());
+        one(
+                "schema_wait_seconds",
+                "The longest of those waits.",
+                schemas.awaited().stream()
+                                .mapToLong(SchemasView.Awaited::waitedMs)
+                                .max()
+                                .orElse(0)
+                        / 1000);
+        one("registry_failures_total", "Requests to the registry that have failed.", schemas.failedRequests());
     }
 
     private void stuck(List<StuckView> inputs) {

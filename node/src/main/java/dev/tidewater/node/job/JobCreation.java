@@ -10,6 +10,7 @@ import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Topic;
+import dev.tidewater.core.schema.SchemaFact;
 import dev.tidewater.kafka.Durability;
 import dev.tidewater.kafka.FenceSelfTest;
 import dev.tidewater.kafka.Fencing;
@@ -24,6 +25,7 @@ import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.Token;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.config.Values;
+import dev.tidewater.node.schema.SinkSchemas;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
@@ -119,10 +121,11 @@ public final class JobCreation {
         List<String> othersTopics = TopicClaims.checkFree(topics, layout, List.of());
         StoreClaim.checkFree(store);
         RestoreParts.demandNone(store);
+        List<SchemaFact> schemas = SinkSchemas.ofNewJob(config, graph, List.of());
 
         Fencing fencing = testFence(config, graph.name(), progress);
         Map<String, TopicIdentity> created = createTopics(config, layout, List.of(), topics, progress);
-        return new JobRecord(
+        JobRecord job = new JobRecord(
                 JobRecord.VERSION,
                 UUID.randomUUID().toString(),
                 graph.name(),
@@ -141,6 +144,8 @@ public final class JobCreation {
                 null,
                 null,
                 null);
+        SinkSchemas.begin(topics, job, store, schemas);
+        return job;
     }
 
     static void awaitBrokers(Config config, Topics topics, Consumer<String> progress) {

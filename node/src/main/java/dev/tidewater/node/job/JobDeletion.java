@@ -1,5 +1,6 @@
 package dev.tidewater.node.job;
 
+import dev.tidewater.api.registry.Schemas;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.kafka.FenceSelfTest;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class JobDeletion {
     /// Only these folders are emptied, since a user may keep other things beside them. Resizes add the numbers.
     private static final Pattern FOLDERS = Pattern.compile("(lane-\\d+-\\d+|logbook)(\\.\\d+)?|resize-\\d+-.+"
-            + "|amendments|brokers|extensions|home|restore|retention|versions");
+            + "|amendments|brokers|extensions|home|restore|retention|schemas|versions");
 
     private final Topics kafka;
     private final JobRecord job;
@@ -53,7 +54,9 @@ public final class JobDeletion {
                         .isPresent());
         return Stream.concat(
                         Stream.concat(leftByResizes().stream(), recorded),
-                        Stream.of(FenceSelfTest.topic(job.name()), job.name() + ".job")
+                        Stream.of(Schemas.topicOf(job.name()), FenceSelfTest.topic(job.name()), job.name() + ".job")
+                                .filter(name -> !job.topics().containsKey(name)
+                                        && !layout.existingTopics().contains(name))
                                 .filter(kafka::exists))
                 .toList();
     }

@@ -16,6 +16,8 @@ import dev.tidewater.core.savepoint.Handover;
 import dev.tidewater.core.savepoint.RestoreRefusedException;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.core.savepoint.SavepointSchedule;
+import dev.tidewater.core.schema.SchemaBook;
+import dev.tidewater.core.schema.SchemaFact;
 import dev.tidewater.kafka.BlockingLog;
 import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.TopicIdentity;
@@ -24,6 +26,8 @@ import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.UserError;
+import dev.tidewater.node.schema.SavedSchemas;
+import dev.tidewater.node.schema.SinkSchemas;
 import dev.tidewater.state.format.Checksums;
 import dev.tidewater.state.restore.Division;
 import dev.tidewater.state.savepoint.Savepoint;
@@ -48,9 +52,9 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.acl.AclOperation;
 import org.jspecify.annotations.Nullable;
+
 /// Starts a job from a savepoint. Its record comes last, and alone makes it the successor of any earlier job. So a
 /// restore that was cut short is simply run again, and of two that compete only one counts.
-
 public final class JobRestore implements AutoCloseable {
     private final RestoreRequest request;
     private final CheckpointStore files;
@@ -270,6 +274,7 @@ public final class JobRestore implements AutoCloseable {
                 .distinct()
                 .toList();
         StoreClaim.checkFree(storeOf(config));
+        List<SchemaFact> schemas = SinkSchemas.ofNewJob(config, graph, inheritedSchemas(config, graph, progress));
 
         Optional<Restoration.FirstState> state =
                 divide(layout, List.of(code.identity(), params), dropped, storeOf(config), progress);
@@ -313,16 +318,30 @@ public final class JobRestore implements AutoCloseable {
                 null,
                 null);
         handover.whatIsLeft(layout).forEach(progress);
-        JobRecord draft = former == null
-                ? unupgraded
-                : former.pending()
-                        .handTo(
-                                unupgraded,
-                                new VersionStore(unupgraded, code, graph, storeOf(config), request.scratch()),
-                                progress);
+        SinkSchemas.begin(topics, unupgraded, storeOf(config), schemas);
+        VersionStore versions = new VersionStore(unupgraded, code, graph, storeOf(config), request.scratch());
+        JobRecord draft = former == null ? unupgraded : former.pending().handTo(unupgraded, versions, progress);
+        for (JobVersion pending : draft.spec().beginning().upgrades()) {
+            SinkSchemas.ensure(config, topics, draft, versions.graph(pending));
+        }
         return replaced == null
                 ? draft.propose(topics)
                 : replaced.amend(topics, newest -> newest.id().equals(replaced.id()) ? draft : newest);
+    }
+
+    private List<SchemaFact> inheritedSchemas(Config config, Graph graph, Consumer<String> progress)
+            throws IOException {
+        if (former == null) {
+            return List.of();
+        }
+        if (request.isNewRegistry()) {
+            SavedSchemas.demandNoIdInKeys(graph);
+            return List.of();
+        }
+        SavedSchemas saved = SavedSchemas.in(savepoint);
+        saved.compareWith(config, progress);
+        return new SchemaBook(saved.facts())
+                .restoredFrom(former.pending().first().id());
     }
 
     /// What the ledgers of the savepoint's job say of its losses, if they can still be read.

@@ -10,6 +10,7 @@ import java.util.Set;
 /// @param shard which of the `shards` parts this machine restores, from 0
 /// @param scratch a folder in which the state is sorted
 /// @param droppedState the operators, and as `OPERATOR/STATE` the states, to leave out
+/// @param isNewRegistry whether to leave out the savepoint's schemas
 
 public record RestoreRequest(
         String url,
@@ -19,7 +20,8 @@ public record RestoreRequest(
         Consent consent,
         Set<String> droppedState,
         Set<String> droppedParams,
-        Allowances allowed) {
+        Allowances allowed,
+        boolean isNewRegistry) {
 
     Division.Part part() {
         return new Division.Part(shard, shards);

@@ -10,6 +10,7 @@ import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.node.config.UserError;
+import dev.tidewater.node.schema.SavedSchemas;
 import dev.tidewater.state.savepoint.Savepoint;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -50,7 +51,8 @@ public final class SavedCode {
         this.upgrades = savepoint.job().upgrades().stream()
                 .filter(each -> each.number() <= savepoint.job().version())
                 .toList();
-        this.versions = new VersionStore(job, first, first.graph(job.params()), url, scratch);
+        this.versions = new VersionStore(job, first, first.graph(job.params()), url, scratch)
+                .withSchemas(SavedSchemas.in(savepoint).server());
         this.pending = new PendingUpgrades(savepoint, job.spec(), versions);
     }
 

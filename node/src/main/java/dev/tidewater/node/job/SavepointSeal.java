@@ -8,6 +8,7 @@ import dev.tidewater.core.savepoint.SavepointSchedule;
 import dev.tidewater.core.table.OfflineTables;
 import dev.tidewater.core.table.SavedTables;
 import dev.tidewater.kafka.Topics;
+import dev.tidewater.node.schema.SavedSchemas;
 import dev.tidewater.state.savepoint.SavepointWriter;
 import java.io.IOException;
 import java.util.List;
@@ -23,7 +24,8 @@ public record SavepointSeal(
         VersionStore versions,
         List<SetBack> setBacks,
         @Nullable SavepointSchedule schedule) {
-    /// Adds the job's record, code and shared tables to the state that has been written, and then the manifest.
+    /// Adds the job's record, code, schemas and shared tables to the state that has been written, and then the
+    /// manifest.
     ///
     /// @param landmarks from a [dev.tidewater.core.savepoint.LandmarkSurvey]
     public void put(SavepointWriter writer, SavedJob saved, List<Sighting> landmarks) throws IOException {
@@ -40,7 +42,9 @@ public record SavepointSeal(
             SavepointWriter writer, SavedJob saved, List<Sighting> landmarks, Function<SharedTables, SavedTables> cut)
             throws IOException {
         SharedTables tables = new SharedTables(topics, layout);
-        writer.seal(tables.addTo(writer, versions.copyTo(writer, saved), () -> cut.apply(tables))
+        SavedSchemas schemas =
+                new SavedSchemas(versions.schemaLog(topics).read().facts());
+        writer.seal(tables.addTo(writer, schemas.addTo(writer, versions.copyTo(writer, saved)), () -> cut.apply(tables))
                 .with(landmarks)
                 .scheduled(schedule));
     }

@@ -131,7 +131,8 @@ public record TableSavepoint(Config config, String table, List<String> arguments
                     List.copyOf(names),
                     base.manifest().tables(),
                     base.manifest().landmarks(),
-                    base.manifest().schedule()));
+                    base.manifest().schedule(),
+                    base.manifest().schemas()));
             return saved;
         }
     }

@@ -14,7 +14,9 @@ import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
 import dev.tidewater.core.savepoint.SavedJob;
+import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.UserError;
+import dev.tidewater.node.schema.SchemaLog;
 import dev.tidewater.state.savepoint.SavepointManifest;
 import dev.tidewater.state.savepoint.SavepointWriter;
 import java.io.ByteArrayInputStream;
@@ -30,6 +32,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +84,8 @@ public final class VersionStore {
     private final VersionFiles files;
     private final Path scratch;
     private final Map<Definition, Graph> graphs = new ConcurrentHashMap<>();
+    private final String url;
+    private volatile BiConsumer<Graph, String> schemas = (_, _) -> {};
 
     /// @param scratch a folder for copies of jars
     public VersionStore(JobRecord job, JobCode firstCode, Graph first, String url, Path scratch) {
@@ -89,6 +94,20 @@ public final class VersionStore {
         this.first = job.wired(first);
         this.files = new VersionFiles(url);
         this.scratch = scratch;
+        this.url = url;
+    }
+
+    /// Has its versions run with schemas.
+    ///
+    /// @param server is given each version with its id
+    public VersionStore withSchemas(BiConsumer<Graph, String> server) {
+        schemas = server;
+        server.accept(first, JobVersion.FIRST_ID);
+        return this;
+    }
+
+    SchemaLog schemaLog(Topics topics) {
+        return new SchemaLog(topics, job, url);
     }
 
     /// For a node: from now on, it puts back what the store loses of the versions that it has used. Their copies
@@ -197,6 +216,7 @@ public final class VersionStore {
     private Graph define(String id, int rules) {
         Recipe recipe = recipe(id);
         Graph declared = codeOf(recipe, rules).graph(recipe.params());
+        schemas.accept(declared, id);
         return declared.numbered(Objects.requireNonNullElse(recipe.numbering(), declared.numbering()))
                 .within(first.wiring().extendedBy(declared));
     }
@@ -301,6 +321,10 @@ public final class VersionStore {
         if (rulesAfter(upgrades.versions()) < Rules.FIFTH && !change.keepsPlaces()) {
             throw new UserError(
                     "This version changes the graph, which nodes before 0.5.0 could not follow. Try again once all nodes run this release.");
+        }
+        if (rulesAfter(upgrades.versions()) < Rules.SEVENTH && next.schemas().isUsed()) {
+            throw new UserError(
+                    "This version uses a schema registry, which nodes before 0.7.0 cannot. Try again once all nodes run this release.");
         }
         BinRunner.check(new Layout(change.next(), job.spec(), next.rules()));
         return change;

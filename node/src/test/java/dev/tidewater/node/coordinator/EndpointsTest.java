@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.config.Config;
@@ -27,7 +28,7 @@ class EndpointsTest {
     private final Cluster cluster = new Cluster(Config.empty());
 
     private final List<Route> routes =
-            new Endpoints(cluster, cluster::versions, new CoordinatorLoop(), List::of).routes();
+            new Endpoints(cluster, cluster::versions, new CoordinatorLoop(), List::of, () -> fail("no desk")).routes();
 
     @Test
     void theManualListsExactlyTheRoutesAndTheirArguments() throws IOException {

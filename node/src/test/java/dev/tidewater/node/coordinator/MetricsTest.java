@@ -9,6 +9,7 @@ import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.coordinator.view.StuckView;
 import dev.tidewater.core.coordinator.view.TopView;
 import dev.tidewater.core.message.StageWait;
+import dev.tidewater.core.schema.SchemasView;
 import dev.tidewater.node.http.Reply;
 import java.util.Arrays;
 import java.util.List;
@@ -76,7 +77,7 @@ class MetricsTest {
         StatusView shown = ReadOnlyStatus.of(status(List.of(stuck(StuckView.State.PARKED, "secret"))));
 
         assertThat(Reply.json(shown).body()).doesNotContain("secret");
-        assertThat(Metrics.text(Optional.of(new Metrics.Figures(shown, TOP))))
+        assertThat(Metrics.text(Optional.of(new Metrics.Figures(shown, TOP, SchemasView.NONE))))
                 .doesNotContain("secret")
                 .contains("tidewater_inputs_parked 1.0", "tidewater_problems 1.0", "broke_job_total 1.0");
     }
@@ -86,7 +87,7 @@ class MetricsTest {
     }
 
     private static Stream<String> lines(List<StuckView> stuck) {
-        return Metrics.text(Optional.of(new Metrics.Figures(status(stuck), TOP)))
+        return Metrics.text(Optional.of(new Metrics.Figures(status(stuck), TOP, SchemasView.NONE)))
                 .lines();
     }
 

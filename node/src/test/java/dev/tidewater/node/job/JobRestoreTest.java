@@ -423,7 +423,7 @@ class JobRestoreTest {
 
     private static JobRecord undo(String url, Config restored) {
         try (JobRestore restore = JobRestore.open(
-                new RestoreRequest(url, 0, 1, dir, Consent.NONE, Set.of(), Set.of(), Allowances.NONE))) {
+                new RestoreRequest(url, 0, 1, dir, Consent.NONE, Set.of(), Set.of(), Allowances.NONE, false))) {
             return restore.undo(restored, () -> {});
         }
     }
@@ -679,7 +679,7 @@ class JobRestoreTest {
         append("rowless-rates");
         Allowances whole = new Allowances(Set.of(), Map.of(), false, Set.of(), Set.of("rowless-rates"));
         try (JobRestore restore =
-                JobRestore.open(new RestoreRequest(url, 0, 1, dir, Consent.NONE, Set.of(), Set.of(), whole))) {
+                JobRestore.open(new RestoreRequest(url, 0, 1, dir, Consent.NONE, Set.of(), Set.of(), whole, false))) {
             assertThat(restore.ensure(next, _ -> {})).isPresent();
         }
     }
@@ -705,7 +705,7 @@ class JobRestoreTest {
         List<String> said = new ArrayList<>();
 
         try (JobRestore restore = JobRestore.open(
-                new RestoreRequest(url, 0, 1, dir, Consent.NONE, Set.of(), Set.of(), Allowances.NONE))) {
+                new RestoreRequest(url, 0, 1, dir, Consent.NONE, Set.of(), Set.of(), Allowances.NONE, false))) {
             var _ = restore.ensure(
                     config.with(Map.of("store", dir.resolve("silent-2").toString())), said::add);
         }
@@ -1035,7 +1035,7 @@ class JobRestoreTest {
     private static JobRecord restore(String url, Config config, Map<String, String> settings, String... dropped) {
 
         try (JobRestore restore = JobRestore.open(
-                new RestoreRequest(url, 0, 1, dir, Consent.NONE, Set.of(dropped), Set.of(), Allowances.NONE))) {
+                new RestoreRequest(url, 0, 1, dir, Consent.NONE, Set.of(dropped), Set.of(), Allowances.NONE, false))) {
             return restore.ensure(config.with(settings), _ -> {}).orElseThrow();
         }
     }

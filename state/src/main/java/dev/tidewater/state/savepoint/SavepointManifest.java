@@ -21,10 +21,11 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param record the job's record, or null if no job wrote the savepoint
 /// @param jar the name among `code` of the jar that the job was created with, or null if it had none
-/// @param code the SHA-256 of each jar and recipe that the job's versions need, and of the shared tables
+/// @param code the SHA-256 of each jar and recipe that the job's versions need, and of the shared tables and schemas
 /// @param tables null unless the job has shared tables
 /// @param landmarks what the partitions of the input, and of a stopped job's sinks, have to hold
 /// @param schedule the job's, if it had one
+/// @param schemas the name among `code` of the job's schemas, or null if it has none
 public record SavepointManifest(
         int format,
         SavedJob job,
@@ -36,7 +37,8 @@ public record SavepointManifest(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<Sighting> landmarks,
 
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SavepointSchedule schedule) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SavepointSchedule schedule,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String schemas) {
     public static final int FORMAT = 1;
 
     /// The same as in a job's store, so versions can be loaded from a savepoint as from there.
@@ -59,21 +61,26 @@ public record SavepointManifest(
 
     public SavepointManifest(
             int format, SavedJob job, @Nullable JsonNode record, @Nullable String jar, List<String> code) {
-        this(format, job, record, jar, code, null, List.of(), null);
+        this(format, job, record, jar, code, null, List.of(), null, null);
     }
 
     public SavepointManifest with(Tables shared) {
         List<String> files =
                 Stream.concat(code.stream(), Stream.of(shared.file())).toList();
-        return new SavepointManifest(format, job, record, jar, files, shared, landmarks, schedule);
+        return new SavepointManifest(format, job, record, jar, files, shared, landmarks, schedule, schemas);
+    }
+
+    public SavepointManifest withSchemas(String file) {
+        List<String> files = Stream.concat(code.stream(), Stream.of(file)).toList();
+        return new SavepointManifest(format, job, record, jar, files, tables, landmarks, schedule, file);
     }
 
     public SavepointManifest with(List<Sighting> seen) {
-        return new SavepointManifest(format, job, record, jar, code, tables, seen, schedule);
+        return new SavepointManifest(format, job, record, jar, code, tables, seen, schedule, schemas);
     }
 
     public SavepointManifest scheduled(@Nullable SavepointSchedule own) {
-        return new SavepointManifest(format, job, record, jar, code, tables, landmarks, own);
+        return new SavepointManifest(format, job, record, jar, code, tables, landmarks, own, schemas);
     }
 
     /// A line of JSON, and a line with its checksum.

@@ -1,79 +1,39 @@
 package dev.tidewater.tools.chaos;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.Job;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.kafka.TopicSetup;
-import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.local.Blueprint;
 import dev.tidewater.testkit.workload.OperatorsJob;
-import dev.tidewater.tools.StockKafka;
-import dev.tidewater.tools.Unchecked;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Random;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
-import org.apache.kafka.clients.admin.NewTopic;
 
 /// The job that uses every operator of the library. At the default rate its state outgrows the workers' memory within a
 /// minute, so cells are cold all the time, and not only after a move or a takeover.
 final class OperatorsSubject implements Subject {
     private static final int KEYS = 4_000;
     private static final int IDS = 256;
-    private static final int PARCEL_PARTITIONS = 3;
-    private static final short REPLICAS = 3;
     /// Further than the job waits for a value that is out of order.
     private static final int MOST_LATE_MS = 3_000;
 
     @Override
     public Blueprint addTo(Blueprint blueprint, Path dir) {
-        Path jar = dir.resolve(OperatorsJob.NAME + ".jar").toAbsolutePath();
-        Unchecked.run(() -> pack(jar));
         return blueprint
-                .with(Setting.JOB, jar.toString())
+                .with(Setting.JOB, OwnJobs.pack(new OperatorsJob(), dir).toString())
                 .withParam("padding", "2000")
                 .withParam("life", "90s");
     }
 
-    /// The job comes in a jar, as a user's does.
-    private static void pack(Path jar) throws IOException {
-        Files.createDirectories(requireNonNull(jar.getParent()));
-        try (ZipOutputStream out = new ZipOutputStream(Files.newOutputStream(jar))) {
-            out.putNextEntry(new ZipEntry("META-INF/services/" + Job.class.getName()));
-            out.write(OperatorsJob.class.getName().getBytes(UTF_8));
-            for (Class<?> type : OperatorsJob.class.getNestMembers()) {
-                String name = type.getName().replace('.', '/') + ".class";
-                out.putNextEntry(new ZipEntry(name));
-                try (InputStream in = requireNonNull(type.getResourceAsStream("/" + name))) {
-                    in.transferTo(out);
-                }
-            }
-        }
-    }
-
     @Override
     public void createTopics(Config cluster) {
-        // Under Kafka's own retention, a broker whose clock is stepped would delete the input.
-        NewTopic parcels = new NewTopic(OperatorsJob.PARCELS, PARCEL_PARTITIONS, REPLICAS)
-                .configs(Map.of("min.insync.replicas", "2", "retention.ms", "-1"));
-        try (Topics topics = Topics.open(cluster.kafka());
-                StockKafka kafka = new StockKafka(cluster.kafka().clientProperties())) {
-            new TopicSetup(topics).awaitBrokers(REPLICAS);
-            StockKafka.await(kafka.admin().createTopics(List.of(parcels)).all());
-        }
+        OwnJobs.createBridged(cluster, OperatorsJob.PARCELS);
     }
 
     @Override
@@ -89,7 +49,7 @@ final class OperatorsSubject implements Subject {
             int id = random.nextInt(IDS);
             byte[] value = OperatorsJob.value(dueUs / 1000 - (isOnTime(id) ? 0 : random.nextInt(MOST_LATE_MS)), id);
             if (random.nextInt(8) == 0) {
-                Partition any = new Partition(OperatorsJob.PARCELS, random.nextInt(PARCEL_PARTITIONS));
+                Partition any = new Partition(OperatorsJob.PARCELS, random.nextInt(OwnJobs.BRIDGED_PARTITIONS));
                 out.send(any, key, random.nextInt(50) == 0 ? null : value);
             } else {
                 sendOrder(layout.stage(0), key, value, random, out);

@@ -1,0 +1,36 @@
+package dev.tidewater.node.schema;
+
+import dev.tidewater.core.schema.SchemaFact;
+import dev.tidewater.node.job.PackedJson;
+import dev.tidewater.state.store.CheckpointStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/// The store's file for each fact that has counted. Names begin with the job's id, since a creation that failed may
+/// have
+/// left some. Every method blocks.
+record SchemaFiles(CheckpointStore store, String job) {
+    private static final String FOLDER = "schemas";
+    private static final String SUFFIX = ".1";
+
+    void put(SchemaFact fact) throws IOException {
+        PackedJson.put(store, FOLDER, prefix() + fact.name() + SUFFIX, fact);
+    }
+
+    /// Empty if it is gone or damaged.
+    Optional<SchemaFact> find(String name) throws IOException {
+        return PackedJson.find(store, FOLDER, prefix() + name + SUFFIX, SchemaFact.class);
+    }
+
+    List<String> names() throws IOException {
+        return store.list(FOLDER).stream()
+                .filter(file -> file.startsWith(prefix()) && file.endsWith(SUFFIX))
+                .map(file -> file.substring(prefix().length(), file.length() - SUFFIX.length()))
+                .toList();
+    }
+
+    private String prefix() {
+        return job + ".";
+    }
+}
