@@ -1,6 +1,8 @@
 package dev.tidewater.examples.payments;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Aggregate;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /// Runs every Java example in the pages of the manual that `PAGES` lists.
@@ -62,7 +65,12 @@ class ManualTest {
 
         @Override
         public void onTimer(long tag, Context<String, Fix> context) {
+            int sent = 0;
             for (var entry : context.map(HELD)) {
+                if (sent++ == 1_000) {
+                    context.setTimeout(context.timeMs() + 1, 0);
+                    return;
+                }
                 context.emit(entry.getValue());
                 context.map(HELD).remove(entry.getKey());
             }
@@ -372,6 +380,25 @@ class ManualTest {
         assertThat(texts(tester, "sorted")).containsExactly("at 0", "at 320000", "at 50000");
     }
 
+    @Test
+    void aLongUploadComesWholeAndInPortions() {
+        JobTester tester = testerOf(flow -> flow.source("fixes", Codecs.strings(), Codecs.json(Fix.class))
+                .process("uploads", new Uploads())
+                .map(Fix::atMs)
+                .sink("sorted", Codecs.longs()));
+        LongStream.range(0, 2_500).forEach(back -> tester.send("fixes", "van", new Fix("van", 2_499 - back)));
+        tester.advance(Duration.ofMinutes(1));
+
+        var sorted = tester.output("sorted", Codecs.strings(), Codecs.longs());
+        assertThat(sorted)
+                .map(Emitted::value)
+                .isEqualTo(LongStream.range(0, 2_500).boxed().toList());
+        assertThat(sorted.stream()
+                        .collect(groupingBy(Emitted::timeMs, counting()))
+                        .values())
+                .containsExactlyInAnyOrder(1_000L, 1_000L, 500L);
+    }
+
     private static List<String> texts(JobTester tester, String topic) {
         return tester.output(topic, Codecs.strings(), Codecs.strings()).stream()
                 .map(Emitted::value)
@@ -392,7 +419,7 @@ class ManualTest {
         });
     }
 
-    private static String squeeze(String code) {
+    static String squeeze(String code) {
         return code.replaceAll("\\s+", "");
     }
 }
