@@ -9,6 +9,8 @@ final class Quoting {
     private static final Pattern PADDING = Pattern.compile("^[\\s\\h\\uFEFF]+|[\\s\\h]+$");
 
     private static final Pattern QUOTED = Pattern.compile("([\"'])(.*)\\1");
+    /// As word processors and chat programs make them of straight ones.
+    private static final Pattern CURLY_QUOTES = Pattern.compile("^[\\p{Pi}\\p{Pf}„‚]|[\\p{Pi}\\p{Pf}]$");
     /// A `;` with nothing after it ends a JAAS login.
     private static final Pattern COMMENT = Pattern.compile("(?:^|\\h)(#|;(?=.)|//(?=\\h))");
 
@@ -34,12 +36,17 @@ final class Quoting {
                     "put the comment on a line of its own; if the '%s' belongs to the value, put the whole value in quotes"
                             .formatted(comment.group(1)));
         }
+        if (CURLY_QUOTES.matcher(written).find()) {
+            throw new IllegalArgumentException(
+                    "use straight quotes; if the curly ones belong to the value, put the whole value in straight ones");
+        }
         return written;
     }
 
     static String write(String value) {
         boolean isPlain = !QUOTED.matcher(value).matches()
                 && !COMMENT.matcher(value).find()
+                && !CURLY_QUOTES.matcher(value).find()
                 && trim(value).equals(value);
         String quote = mayEndEarlier(value, "\"") ? "'" : "\"";
         return isPlain ? value : quote + value + quote;

@@ -199,6 +199,16 @@ class ConfigFileTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"“/srv/state”", "‘north’", "„Nord“", "«nord»", "”norr”", "\"/srv/state”", "“/srv/state\""})
+    void curlyQuotesBecomePartOfAValueOnlyInsideStraightOnes(String text) {
+        assertThatThrownBy(() -> file("param.words = " + text)).hasMessageContainingAll("line 1", "straight quotes");
+        assertThat(file().with(ConfigFile.ALL, "param.words", text)
+                        .config(ConfigFile.ALL)
+                        .under(Setting.PARAM_PREFIX))
+                .containsEntry("words", text);
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"\"north\" # was \"south\"", "\"north\"# was \"south\"", "'north' ; was 'south'"})
     void aCommentIsNeverTakenForPartOfAQuotedValue(String text) {
         assertThatThrownBy(() -> file("param.words = " + text)).hasMessageContainingAll("line 1", "a line of its own");
