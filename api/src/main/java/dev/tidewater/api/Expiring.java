@@ -50,6 +50,16 @@ final class Expiring<K, I, O> implements KeyedFunction<K, I, O>, OwnTimers, Expi
     }
 
     @Override
+    public @Nullable Unwrapped unwrap(String state, byte[] stored) {
+        ExpiringCells cells = cellsByName.get(state);
+        if (cells == null) {
+            return null;
+        }
+        Cell cell = Codecs.decode(cells.stored().codec(), stored);
+        return new Unwrapped(cell.value(), cell.expiresMs());
+    }
+
+    @Override
     public Map<String, Long> livesMs() {
         Map<String, Long> livesMs = new HashMap<>();
         cellsByName.forEach((name, cells) -> livesMs.put(name, cells.lifeMs()));

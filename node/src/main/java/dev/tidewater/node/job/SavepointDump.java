@@ -8,6 +8,7 @@ import dev.tidewater.api.MapState;
 import dev.tidewater.api.SortedMapState;
 import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
+import dev.tidewater.api.graph.ExpiringStates;
 import dev.tidewater.api.graph.FixedWindows;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.api.graph.Node;
@@ -56,7 +57,11 @@ public final class SavepointDump {
         for (Node node : layout == null ? List.<Node>of() : layout.graph().nodes()) {
             if (node instanceof Node.Keyed keyed) {
                 operators.put(keyed.name(), keyed);
-                keyed.function().states().forEach(state -> states.put(List.of(keyed.name(), state.name()), state));
+                Consumer<State> note = state -> states.put(List.of(keyed.name(), state.name()), state);
+                keyed.function().states().forEach(note);
+                if (keyed.function() instanceof ExpiringStates expiring) {
+                    expiring.declared().forEach(note);
+                }
             }
         }
     }
@@ -177,23 +182,40 @@ public final class SavepointDump {
     private void putValue(Map<String, @Nullable Object> line, Item.Value value) {
         State state = states.get(List.of(value.operator(), value.state()));
         line.put("state", value.state());
+        Slice bytes = value.value();
+        Node.Keyed operator = operators.get(value.operator());
+        ExpiringStates.Unwrapped unwrapped = operator != null && operator.function() instanceof ExpiringStates expiring
+                ? expiring.unwrap(value.state(), bytes.toArray())
+                : null;
+        if (unwrapped != null) {
+            line.put("expiresMs", unwrapped.expiresMs());
+            bytes = Slice.of(unwrapped.value());
+        }
         switch (state) {
-            case ValueState<?> single -> put(line, "value", value.value(), single.codec());
-            case MapState<?, ?> map -> putEntry(line, value, map.keyCodec(), map.codec());
+            case ValueState<?> single -> put(line, "value", bytes, single.codec());
+            case MapState<?, ?> map -> putEntry(line, value.entry(), bytes, map.keyCodec(), map.codec());
             case SortedMapState<?, ?> sorted
             when sorted.isEntry(value.entry().toArray()) ->
                 putEntry(
-                        line, value, sorted.stored().keyCodec(), sorted.stored().codec());
-            case null, default -> putEntry(line, value, null, null);
+                        line,
+                        value.entry(),
+                        bytes,
+                        sorted.stored().keyCodec(),
+                        sorted.stored().codec());
+            case null, default -> putEntry(line, value.entry(), bytes, null, null);
         }
     }
 
     private void putEntry(
-            Map<String, @Nullable Object> line, Item.Value value, @Nullable Codec<?> keys, @Nullable Codec<?> values) {
-        if (keys != null || value.entry().length() > 0) {
-            put(line, "entry", value.entry(), keys);
+            Map<String, @Nullable Object> line,
+            Slice entry,
+            Slice value,
+            @Nullable Codec<?> keys,
+            @Nullable Codec<?> values) {
+        if (keys != null || entry.length() > 0) {
+            put(line, "entry", entry, keys);
         }
-        put(line, "value", value.value(), values);
+        put(line, "value", value, values);
     }
 
     private void put(Map<String, @Nullable Object> line, String field, Slice bytes, @Nullable Codec<?> codec) {

@@ -607,6 +607,25 @@ class JobRestoreTest {
     }
 
     @Test
+    void aDumpShowsAValueThatHasATimeToLive() throws IOException {
+        Config config = config("dumped", "List").with(Map.of("param.life", "PT2H"));
+        List<Map<String, Object>> lines = new ArrayList<>();
+
+        SavepointDump.dump(
+                load(config, "dumped-table", "a=1450"),
+                new SavepointDump.Choice(null, null, _ -> true, false),
+                lines::add);
+
+        assertThat(lines)
+                .filteredOn(line -> "count".equals(line.get("state")))
+                .singleElement()
+                .satisfies(line -> assertThat(line)
+                        .containsEntry("value", "1450")
+                        .containsEntry("expiresMs", TIME_MS - 1 + 7_200_000)
+                        .doesNotContainKey("entry"));
+    }
+
+    @Test
     void aChangedSavepointCannotHideFromARestoreHowItsTopicsWereUsed() throws IOException {
         Config config = config("hidden", "List").with(Map.of("param.bridge", "keyed"));
         String saved = load(config, "hidden-table", "a=1");
