@@ -15,6 +15,7 @@ import dev.tidewater.node.job.RestoreUndoing;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -62,7 +63,11 @@ final class LocalRestore implements AutoCloseable {
         String job = settings.computeIfAbsent(Setting.JOB.name(), _ -> restore.savedJob(savedJar));
         ConfigFile file = withJob(before, settings);
         if (!settings.containsKey(Setting.STORE.name())) {
-            file = file.with(ALL, Setting.STORE.name(), storeFor(file.config(ALL)));
+            Config former = file.config(ALL);
+            file = file.with(ALL, Setting.STORE.name(), storeFor(former));
+            if (isMoved(former) && !file.config(ALL).store().equals(former.store())) {
+                file = file.without(Setting.STORE_ROUTE.name());
+            }
         }
         var _ = restore.ensure(file.config(ALL), progress);
         if (!file.config(ALL).store().equals(before.config(ALL).store())) {
@@ -110,7 +115,11 @@ final class LocalRestore implements AutoCloseable {
         try (Topics topics = Topics.open(config.kafka())) {
             JobRecord job =
                     JobRecord.read(topics, JobCode.load(config).job().name()).orElse(null);
-            if (job == null || restore.hasMade(job) == job.store().equals(config.store())) {
+            if (job == null) {
+                return store;
+            }
+            boolean isRecorded = job.store().equals(config.store());
+            if (restore.hasMade(job) ? isRecorded : !isRecorded && !isMoved(config)) {
                 return store;
             }
             if (!store.matches(Directory.STORE + "(-\\d+)?")) {
@@ -120,6 +129,11 @@ final class LocalRestore implements AutoCloseable {
                     ? ownName(job.store())
                     : Directory.STORE + "-" + (RestoreUndoing.lastIncarnation(job) + 1);
         }
+    }
+
+    /// Whether the route only says that the job's store has moved with the directory.
+    private static boolean isMoved(Config config) {
+        return config.find(Setting.STORE_ROUTE).map(config::locate).equals(Optional.of(config.store()));
     }
 
     /// What the settings call a store that lies in the directory.
