@@ -12,7 +12,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailure.class)
 public @interface KnownBug {
-    /// As in the README's known issues.
+    /// As in the manual's known issues.
     String id();
 
     /// A part of the failure's message that only this bug brings about.
