@@ -6,4 +6,5 @@
 - **Fix.** They use a `PatientStore`, as restores, `savepoint write` and `savepoint offline` do. It repeats an unanswered call for a minute.
 - **Not chosen.** Retries in the S3 store itself would hide an outage from the workers' queue and from `status`.
 - **Cost.** A server that cannot be reached fails these commands only after a minute.
-- **Test.** `PatientStoreTest`.
+- **It missed ranged reads,** which [came later](../outside-services.md).
+- **Tests.** `PatientStoreTest` and `S3ReadTest`.

@@ -2,7 +2,6 @@ package dev.tidewater.state.store;
 
 import dev.tidewater.state.store.S3Store.Call;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
 import org.slf4j.Logger;
@@ -26,12 +25,7 @@ public record PatientStore(CheckpointStore store) implements CheckpointStore {
                 }
                 LOG.warn("Waiting for {}: {}", store, e.getMessage());
             }
-            try {
-                Thread.sleep(pause);
-            } catch (InterruptedException _) {
-                Thread.currentThread().interrupt();
-                throw new InterruptedIOException();
-            }
+            S3Store.pause(pause);
         }
     }
 

@@ -21,12 +21,21 @@ import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 /// Giving up on a write wastes what the server has done for it, and an overloaded one might then never finish any. So
 /// once a write has timed out, writes wait much longer for a while, and twice as long again each time that is too
 /// short.
+///
+/// A read that output may wait for is given up early, and made again on another connection. If the second is slow too,
+/// the server is, and for a while no read is made twice.
 final class S3Http implements SdkHttpClient {
     /// Enough for every thread that uses the store.
     static final int MAX_CONNECTIONS = 128;
 
     private static final long PATIENT_FOR_MS = 600_000;
     static final int TIMES_LONGER = 8;
+    /// After this long, Amazon advises asking again.
+    private static final Duration HUNG = Duration.ofSeconds(2);
+
+    interface Read {
+        boolean over(SdkHttpClient client) throws IOException;
+    }
 
     private final Function<Duration, SdkHttpClient> connections;
     /// By the silence that each bears.
@@ -38,6 +47,7 @@ final class S3Http implements SdkHttpClient {
     private final Clock clock;
     private Duration patience;
     private long patientUntilMs = Long.MIN_VALUE;
+    private volatile long slowUntilMs = Long.MIN_VALUE;
 
     S3Http(Duration silence, Clock clock) {
         this(silence, clock, S3Http::waiting);
@@ -94,6 +104,24 @@ final class S3Http implements SdkHttpClient {
                 write.abort();
             }
         };
+    }
+
+    boolean readSoon(Read read) throws IOException {
+        if (clock.nowMs() < slowUntilMs) {
+            return read.over(this);
+        }
+        try {
+            return read.over(clients.computeIfAbsent(HUNG, connections));
+        } catch (SocketTimeoutException _) {
+            long startMs = clock.nowMs();
+            try {
+                return read.over(this);
+            } finally {
+                if (hasUsedHalf(HUNG, startMs)) {
+                    slowUntilMs = clock.nowMs() + PATIENT_FOR_MS;
+                }
+            }
+        }
     }
 
     private boolean hasUsedHalf(Duration limit, long startMs) {

@@ -7,7 +7,6 @@ import java.net.URI;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.http.HttpExecuteRequest;
 import software.amazon.awssdk.http.HttpExecuteResponse;
-import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
@@ -17,11 +16,11 @@ import software.amazon.awssdk.regions.Region;
 /// and a takeover makes thousands of such reads while output waits.
 final class S3Ranges {
     private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
-    private final SdkHttpClient http;
+    private final S3Http http;
     private final AwsCredentialsProvider credentials;
     private final Region region;
 
-    S3Ranges(SdkHttpClient http, AwsCredentialsProvider credentials, Region region) {
+    S3Ranges(S3Http http, AwsCredentialsProvider credentials, Region region) {
         this.http = http;
         this.credentials = credentials;
         this.region = region;
@@ -46,13 +45,15 @@ final class S3Ranges {
                         .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
                         .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false))
                 .request();
-        HttpExecuteResponse response = http.prepareRequest(
-                        HttpExecuteRequest.builder().request(request).build())
-                .call();
-        try (var in = response.responseBody().orElse(null)) {
-            return in != null
-                    && response.httpResponse().statusCode() == HTTP_PARTIAL
-                    && in.readNBytes(into, 0, length) == length;
-        }
+        return http.readSoon(client -> {
+            HttpExecuteResponse response = client.prepareRequest(
+                            HttpExecuteRequest.builder().request(request).build())
+                    .call();
+            try (var in = response.responseBody().orElse(null)) {
+                return in != null
+                        && response.httpResponse().statusCode() == HTTP_PARTIAL
+                        && in.readNBytes(into, 0, length) == length;
+            }
+        });
     }
 }

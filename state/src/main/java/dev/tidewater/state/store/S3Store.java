@@ -6,6 +6,7 @@ import static java.net.HttpURLConnection.HTTP_PARTIAL;
 import dev.tidewater.state.io.SystemClock;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.NoSuchFileException;
@@ -17,8 +18,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.profiles.ProfileFileSupplier;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
@@ -46,6 +47,12 @@ final class S3Store implements CheckpointStore {
     /// They take about as long as a silent server is waited for, so a node starts through a short spell of refusals.
     private static final int BUSY_ATTEMPTS = 20;
 
+    private static final BackoffStrategy BUSY_WAITS =
+            BackoffStrategy.exponentialDelay(Duration.ofMillis(100), Duration.ofSeconds(2));
+    /// They can come with a status of 400, or for one key within a status of 200.
+    private static final Set<String> PASSING_CODES =
+            Set.of("RequestTimeout", "SlowDown", "InternalError", "ServiceUnavailable");
+
     interface Call<T> {
         T run() throws IOException;
     }
@@ -54,7 +61,7 @@ final class S3Store implements CheckpointStore {
     static final Duration SILENCE = Duration.ofSeconds(15);
 
     private final DefaultCredentialsProvider credentials;
-    private final SdkHttpClient http;
+    private final S3Http http;
     private final S3Client client;
     private final S3Ranges ranges;
     /// What every object's address starts with. The SDK takes long to work one out.
@@ -94,13 +101,12 @@ final class S3Store implements CheckpointStore {
     /// the queue and so lower the load.
     /// After those, and for any other failure, callers retry for ever and report the trouble.
     private static RetryStrategy whileBusy() {
-        BackoffStrategy waits = BackoffStrategy.exponentialDelay(Duration.ofMillis(100), Duration.ofSeconds(2));
         return StandardRetryStrategy.builder()
                 .useClientDefaults(false)
                 .circuitBreakerEnabled(false)
                 .maxAttempts(BUSY_ATTEMPTS)
-                .backoffStrategy(waits)
-                .throttlingBackoffStrategy(waits)
+                .backoffStrategy(BUSY_WAITS)
+                .throttlingBackoffStrategy(BUSY_WAITS)
                 .retryOnException(
                         failure -> failure instanceof S3Exception answer && BUSY.contains(answer.statusCode()))
                 .build();
@@ -186,8 +192,12 @@ final class S3Store implements CheckpointStore {
                 throw new EOFException(name + " ends before byte " + (offset + length));
             }
             // A connection that breaks says nothing about the file, so it must not look like a short one.
-            if (in.readNBytes(into, 0, length) < length) {
-                throw new IOException("the connection closed early");
+            try {
+                if (in.readNBytes(into, 0, length) < length) {
+                    throw new IOException("the connection closed early");
+                }
+            } catch (IOException e) {
+                throw unanswered(e);
             }
         } catch (SdkException e) {
             throw new IOException(e.getMessage(), e);
@@ -197,10 +207,16 @@ final class S3Store implements CheckpointStore {
     boolean readCheaply(String folder, String name, long offset, byte[] into, int length) throws IOException {
         try {
             return ranges.read(URI.create(rootUrl + folder + "/" + name), offset, into, length);
-        } catch (IOException | SdkException e) {
-            // A connection that ends must not look like a file that does.
+        } catch (IOException e) {
+            throw unanswered(e);
+        } catch (SdkException e) {
             throw new IOException(e.getMessage(), e);
         }
+    }
+
+    /// A connection's failure as the SDK reports those, so that it [#mayPass], and never looks like the end of a file.
+    private static IOException unanswered(IOException failure) {
+        return new IOException(failure.getMessage(), SdkClientException.create(failure.getMessage(), failure));
     }
 
     @Override
@@ -233,19 +249,43 @@ final class S3Store implements CheckpointStore {
     @Override
     public void deleteAll(String folder, List<String> names) throws IOException {
         for (int from = 0; from < names.size(); from += MAX_DELETIONS) {
-            List<ObjectIdentifier> objects = names.stream()
+            deleteKeys(names.stream()
                     .skip(from)
                     .limit(MAX_DELETIONS)
-                    .map(name ->
-                            ObjectIdentifier.builder().key(key(folder, name)).build())
-                    .toList();
-            List<S3Error> errors = call(() -> client.deleteObjects(request -> request.bucket(bucket)
-                            .delete(delete -> delete.objects(objects).quiet(true))))
-                    .errors();
-            if (!errors.isEmpty()) {
-                throw new IOException("cannot delete " + errors.getFirst().key() + ": "
-                        + errors.getFirst().message());
+                    .map(name -> key(folder, name))
+                    .toList());
+        }
+    }
+
+    /// Each key counts towards the server's limit on requests, and can be refused by itself.
+    private void deleteKeys(List<String> keys) throws IOException {
+        List<S3Error> errors = tryToDelete(keys);
+        for (int attempt = 2; !errors.isEmpty(); attempt++) {
+            for (S3Error error : errors) {
+                if (attempt > BUSY_ATTEMPTS || !PASSING_CODES.contains(String.valueOf(error.code()))) {
+                    throw new IOException("cannot delete " + error.key() + ": " + error.message());
+                }
             }
+            pause(BUSY_WAITS.computeDelay(attempt));
+            errors = tryToDelete(errors.stream().map(S3Error::key).toList());
+        }
+    }
+
+    private List<S3Error> tryToDelete(List<String> keys) throws IOException {
+        List<ObjectIdentifier> objects = keys.stream()
+                .map(key -> ObjectIdentifier.builder().key(key).build())
+                .toList();
+        return call(() -> client.deleteObjects(request -> request.bucket(bucket)
+                        .delete(delete -> delete.objects(objects).quiet(true))))
+                .errors();
+    }
+
+    static void pause(Duration time) throws InterruptedIOException {
+        try {
+            Thread.sleep(time);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
         }
     }
 
@@ -274,7 +314,12 @@ final class S3Store implements CheckpointStore {
     /// Whether a call has failed for a connection or for the server's own trouble, and was not refused.
     static boolean mayPass(IOException failure) {
         return switch (failure.getCause()) {
-            case S3Exception answer -> answer.statusCode() >= HTTP_INTERNAL_ERROR;
+            case S3Exception answer ->
+                answer.statusCode() >= HTTP_INTERNAL_ERROR
+                        || BUSY.contains(answer.statusCode())
+                        || (answer.awsErrorDetails() != null
+                                && PASSING_CODES.contains(
+                                        String.valueOf(answer.awsErrorDetails().errorCode())));
             case SdkException unanswered ->
                 Stream.iterate((Throwable) unanswered, Objects::nonNull, Throwable::getCause)
                         .anyMatch(IOException.class::isInstance);
