@@ -17,6 +17,10 @@ final class Run {
     /// If so, all records have the batch's time, whatever their own deltas say.
     final boolean stampedByBroker;
 
+    /// How many of the batch's offsets can lack a record, as after compaction. A broker itself checks the offsets in a
+    /// compressed batch.
+    int mostRemoved = Integer.MAX_VALUE;
+
     @Nullable
     Run next;
     /// Gives the rest of this run's batch.

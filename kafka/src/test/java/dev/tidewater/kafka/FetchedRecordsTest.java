@@ -11,12 +11,15 @@ import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Topic;
 import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -26,6 +29,8 @@ import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.DefaultRecord;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
@@ -190,6 +195,55 @@ class FetchedRecordsTest {
         assertThatThrownBy(() -> records.add(ByteBuffer.wrap(batch), null)).isInstanceOf(DamagedBatchException.class);
         assertThat(records.peek()).isNull();
         assertThat(records.fetchOffset()).isZero();
+    }
+
+    /// Before 4.4.1, Kafka checks only the count of an uncompressed batch, and logs its records' deltas as they come.
+    @Property(tries = 300)
+    void aFaultyProducersOffsetDeltasCostNoRecord(@ForAll long seed) throws IOException {
+        Random random = new Random(seed);
+        int count = 1 + random.nextInt(5);
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        body.writeBytes(new byte[BatchFormat.RECORDS]);
+        for (int place = 0; place < count; place++) {
+            int delta = random.nextInt(-3, 12);
+            ByteBuffer value = ByteBuffer.wrap(new byte[] {(byte) place});
+            DefaultRecord.writeTo(new DataOutputStream(body), delta, 0, null, value, new RecordHeader[0]);
+        }
+        ByteBuffer log = ByteBuffer.allocate(1_000).put(body.toByteArray()).position(0);
+        DefaultRecordBatch.writeHeader(
+                log,
+                0,
+                count - 1,
+                body.size(),
+                RecordBatch.MAGIC_VALUE_V2,
+                CompressionType.NONE,
+                TimestampType.CREATE_TIME,
+                0,
+                0,
+                -1,
+                (short) -1,
+                -1,
+                false,
+                false,
+                false,
+                0,
+                count);
+        log.position(body.size());
+        for (int good = count; good < 10; good++) {
+            log.put(MemoryRecords.withRecords(good, Compression.NONE, new SimpleRecord(new byte[] {(byte) good}))
+                    .buffer());
+        }
+        int start = random.nextInt(count);
+        FetchedRecords records = at(start);
+        records.add(log.flip(), null);
+
+        for (int offset = start; offset < 10; offset++) {
+            List<Long> previewed = new ArrayList<>();
+            records.preview(10, record -> previewed.add(record.offset()));
+            assertThat(previewed).isEqualTo(LongStream.range(offset, 10).boxed().toList());
+            assertThat(records.peek().value().toArray()).containsExactly(offset);
+            records.advance();
+        }
     }
 
     @Example
