@@ -19,7 +19,7 @@ Unless it says otherwise, a run is of `experiments/slow-brokers/run.py`: three b
 | That, and how late each broker answers the question. A suspect's word does not count | 1.8 and 2.3 s in two faults, but 6.9 s in the third. Once its clients are all blocked, a slow broker's queue empties and it answers quickly. By then it had dropped a follower, and the move took until 11.5 s. |
 | **Those, and how long a leader keeps all of its followers waiting** | Named after 1.7, 1.7, 1.7 and 1.9 s, and without partitions after 2.2, 2.3, 4.0 and 2.0 s, at a load average of 204. No healthy broker was named. |
 
-The question is `ListOffsets` as a debugging replica, which followers answer too, and which needs no further permission. It costs each coordinator ten requests a second for each broker, and two for metadata.
+The question was `ListOffsets` as a debugging replica, and is now [a consumer's fetch](consumers-requests.md). Followers answer it too. It costs each coordinator ten requests a second for each broker, and two for metadata.
 
 The least delay that counts was 50 ms at first. A broker that ran for a tenth of the time then looked well as soon as it led nothing (1 to 13 rounds of 20), and would have got its partitions back.
 Replayed with 20 ms, the same record had it trail in up to 20 rounds. Healthy brokers in calm stretches trailed in at most 7, and 14 convict.

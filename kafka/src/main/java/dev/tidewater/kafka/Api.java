@@ -17,6 +17,7 @@ import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListPartitionReassignmentsResponseData;
 import org.apache.kafka.common.message.ListTransactionsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.WriteTxnMarkersResponseData;
@@ -45,6 +46,10 @@ record Api<R>(ApiKeys key, Class<R> answer, int oldest, int newest) {
     /// Version 8 came with tiered storage, and can say where the part of a log starts that is on the broker's own disk.
     static final Api<ListOffsetsResponseData> LOCAL_OFFSETS =
             new Api<>(ApiKeys.LIST_OFFSETS, ListOffsetsResponseData.class, 8, 8);
+
+    /// Unlike ListOffsets, it tells a client of a leader's records that are not replicated yet.
+    static final Api<OffsetForLeaderEpochResponseData> EPOCH_ENDS =
+            new Api<>(ApiKeys.OFFSET_FOR_LEADER_EPOCH, OffsetForLeaderEpochResponseData.class, 3, 4);
 
     static final Api<InitProducerIdResponseData> PRODUCER_ID =
             new Api<>(ApiKeys.INIT_PRODUCER_ID, InitProducerIdResponseData.class, 1, 5);

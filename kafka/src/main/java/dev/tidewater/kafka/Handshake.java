@@ -21,7 +21,8 @@ final class Handshake {
 
     /// @throws UnsupportedVersionException if no log can work with these
     static void checkVersions(ApiVersionsResponseData offered) {
-        List<String> lacking = Stream.of(Api.METADATA, Api.FETCH, Api.PRODUCE, Api.OFFSETS, Api.PRODUCER_ID)
+        List<String> lacking = Stream.of(
+                        Api.METADATA, Api.FETCH, Api.PRODUCE, Api.OFFSETS, Api.EPOCH_ENDS, Api.PRODUCER_ID)
                 .filter(api -> api.versionAmong(offered) < 0)
                 .map(Api::toString)
                 .toList();
@@ -40,8 +41,8 @@ final class Handshake {
                     "the address leads to the Kafka cluster %s, and the job's is %s".formatted(seen, clusterId));
         }
         if (seen != null && seen.startsWith(REDPANDA_IDS)) {
-            throw new UnsupportedVersionException("Tidewater does not run on Redpanda, whose followers do not say"
-                    + " where their logs end (docs/kafka.md)");
+            throw new UnsupportedVersionException("Tidewater does not run on Redpanda, whose followers are not known"
+                    + " to confirm an epoch (docs/kafka.md)");
         }
         clusterId = seen;
     }

@@ -11,12 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.message.ListOffsetsRequestData;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
-import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.jspecify.annotations.Nullable;
@@ -25,25 +20,21 @@ import org.jspecify.annotations.Nullable;
 final class OffsetQueries {
     private static final long RETRY_NS = 20 * MS;
 
-    /// Kafka tells a consumer only of what is replicated. Followers answer only the last of these.
+    /// Followers answer only the last of these, and then only confirm the epoch.
     private enum Bound {
-        START(ListOffsetsRequest.EARLIEST_TIMESTAMP, ListOffsetsRequest.CONSUMER_REPLICA_ID),
-        LOCAL_START(ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP, ListOffsetsRequest.CONSUMER_REPLICA_ID),
-        END(ListOffsetsRequest.LATEST_TIMESTAMP, ListOffsetsRequest.CONSUMER_REPLICA_ID),
-        LEADERS_END(ListOffsetsRequest.LATEST_TIMESTAMP, ListOffsetsRequest.DEBUGGING_REPLICA_ID);
-
-        final long timestamp;
-        final int asker;
-
-        Bound(long timestamp, int asker) {
-            this.timestamp = timestamp;
-            this.asker = asker;
-        }
+        START,
+        LOCAL_START,
+        END,
+        LEADERS_END
     }
 
     /// @param replica whom to ask, or null for whichever leads
     private record Query(
             Route route, Bound bound, @Nullable Broker replica, long notBeforeNs, CompletableFuture<Long> result) {
+        boolean isToFollower() {
+            return replica != null && route.leader != null && !replica.equals(route.leader);
+        }
+
         boolean isToOutOfSyncReplica() {
             return replica != null && !route.inSync.contains(replica);
         }
@@ -167,52 +158,41 @@ final class OffsetQueries {
         Map<Partition, Integer> epochs = new HashMap<>();
         queries.forEach(
                 (partition, same) -> epochs.put(partition, same.getFirst().route().leaderEpoch));
-        Map<String, ListOffsetsTopic> topics = new HashMap<>();
-        queries.forEach((partition, same) -> topics.computeIfAbsent(
-                        partition.topic(), name -> new ListOffsetsTopic().setName(name))
-                .partitions()
-                .add(new ListOffsetsPartition()
-                        .setPartitionIndex(partition.index())
-                        .setCurrentLeaderEpoch(same.getFirst().route().leaderEpoch)
-                        .setTimestamp(destination.bound().timestamp)));
-        ListOffsetsRequestData request = new ListOffsetsRequestData()
-                .setReplicaId(destination.bound().asker)
-                .setIsolationLevel(IsolationLevel.READ_UNCOMMITTED.id())
-                .setTopics(List.copyOf(topics.values()));
+        OffsetCalls calls = new OffsetCalls(epochs, answers -> {
+            answers.forEach(answer -> queries.getOrDefault(answer.partition(), List.of())
+                    .forEach(query -> onAnswer(query, requireNonNull(epochs.get(answer.partition())), answer)));
+            retry(queries);
+        });
         destination
                 .broker()
                 .offsets
-                .submit(new Call<>(
-                        destination.bound() == Bound.LOCAL_START ? Api.LOCAL_OFFSETS : Api.OFFSETS,
-                        request,
-                        answer -> onAnswer(queries, epochs, answer),
-                        () -> retry(queries)));
+                .submit(
+                        switch (destination.bound()) {
+                            case START -> calls.listOffsets(Api.OFFSETS, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+                            case LOCAL_START ->
+                                calls.listOffsets(Api.LOCAL_OFFSETS, ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP);
+                            case END -> calls.listOffsets(Api.OFFSETS, ListOffsetsRequest.LATEST_TIMESTAMP);
+                            case LEADERS_END -> calls.epochEnds();
+                        });
     }
 
-    /// @param epochs those that the request named
-    private void onAnswer(
-            Map<Partition, List<Query>> queries, Map<Partition, Integer> epochs, ListOffsetsResponseData answer) {
-        answer.topics()
-                .forEach(topic -> topic.partitions().forEach(result -> {
-                    Partition partition = new Partition(topic.name(), result.partitionIndex());
-                    Errors error = Errors.forCode(result.errorCode());
-                    for (Query query : queries.getOrDefault(partition, List.of())) {
-                        if (error == Errors.NONE && result.offset() >= 0) {
-                            query.result().complete(result.offset());
-                        } else if (error == Errors.FENCED_LEADER_EPOCH && query.isToOutOfSyncReplica()) {
-                            // A proof can do without that replica, so its veto has to go into the route.
-                            routes.expect(query.route(), requireNonNull(epochs.get(partition)) + 1);
-                        } else if (error == Errors.UNKNOWN_LEADER_EPOCH && query.isToOutOfSyncReplica()) {
-                            query.result().complete(result.offset()); // It knows of no later leader either.
-                        } else if (error == Errors.UNSUPPORTED_VERSION && query.bound() == Bound.LOCAL_START) {
-                            query.result().complete(Long.MAX_VALUE); // A vendor's tiers may hold any record.
-                        } else if (error != Errors.NONE && !Api.isTransient(error)) {
-                            query.result()
-                                    .completeExceptionally(new KafkaException(partition + ": " + Api.describe(error)));
-                        }
-                    }
-                }));
-        retry(queries);
+    /// @param epoch the one that the request named
+    private void onAnswer(Query query, int epoch, OffsetCalls.Answer answer) {
+        Errors error = answer.error();
+        if (error == Errors.NONE && answer.offset() >= 0) {
+            query.result().complete(answer.offset());
+        } else if (answer.isFollowing() && query.isToFollower()) {
+            query.result().complete(answer.offset());
+        } else if (error == Errors.FENCED_LEADER_EPOCH && query.isToOutOfSyncReplica()) {
+            // A proof can do without that replica, so its veto has to go into the route.
+            routes.expect(query.route(), epoch + 1);
+        } else if (error == Errors.UNKNOWN_LEADER_EPOCH && query.isToOutOfSyncReplica()) {
+            query.result().complete(answer.offset()); // It knows of no later leader either.
+        } else if (error == Errors.UNSUPPORTED_VERSION && query.bound() == Bound.LOCAL_START) {
+            query.result().complete(Long.MAX_VALUE); // A vendor's tiers may hold any record.
+        } else if (error != Errors.NONE && !Api.isTransient(error)) {
+            query.result().completeExceptionally(new KafkaException(answer.partition() + ": " + Api.describe(error)));
+        }
     }
 
     private void retry(Map<Partition, List<Query>> queries) {

@@ -14,12 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.apache.kafka.common.message.ListOffsetsRequestData;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
-import org.apache.kafka.common.message.ListOffsetsResponseData;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.requests.FetchResponse;
 
 /// Asks every replica of some topics where its log ends. It writes nothing, and waits for no broker. For one thread.
 public final class ReplicaProbe implements AutoCloseable {
@@ -71,12 +71,16 @@ public final class ReplicaProbe implements AutoCloseable {
         return new Round(List.copyOf(answers), unansweredMs);
     }
 
+    /// A quota says nothing about a broker's speed, so a broker that has throttled this client is left out meanwhile.
     private void ask(Question question, List<Partition> partitions, long askedMs) {
         Broker broker = calls.routes.brokersById().get(question.broker());
-        if (broker != null && !partitions.isEmpty() && open.putIfAbsent(question, askedMs) == null) {
+        if (broker != null
+                && !partitions.isEmpty()
+                && !broker.offsets.isThrottled()
+                && open.putIfAbsent(question, askedMs) == null) {
             broker.offsets.submit(new Call<>(
-                    Api.OFFSETS,
-                    request(question.kind(), partitions),
+                    Api.FETCH,
+                    request(partitions),
                     answer -> {
                         open.remove(question);
                         answers.add(new Ends(
@@ -84,35 +88,41 @@ public final class ReplicaProbe implements AutoCloseable {
                                 question.kind(),
                                 askedMs,
                                 calls.time.exactNs() / MS,
-                                offsetsIn(answer)));
+                                offsetsIn(answer, question.kind(), partitions)));
                     },
                     () -> open.remove(question)));
         }
     }
 
-    private static ListOffsetsRequestData request(Ends.Kind kind, List<Partition> partitions) {
-        ListOffsetsRequestData request = new ListOffsetsRequestData()
-                .setReplicaId(
-                        kind == Ends.Kind.OWN
-                                ? ListOffsetsRequest.DEBUGGING_REPLICA_ID
-                                : ListOffsetsRequest.CONSUMER_REPLICA_ID);
-        BrokerCalls.byTopic(
-                        partitions,
-                        partition -> new ListOffsetsPartition()
-                                .setPartitionIndex(partition.index())
-                                .setTimestamp(ListOffsetsRequest.LATEST_TIMESTAMP))
-                .forEach((topic, asked) -> request.topics()
-                        .add(new ListOffsetsTopic().setName(topic).setPartitions(asked)));
+    /// It fetches from beyond the end of the present epoch. Any replica answers a consumer that does so with no
+    /// records, and with where that epoch ends in its own log. See `journal/consumers-requests.md`.
+    private FetchRequestData request(List<Partition> partitions) {
+        FetchRequestData request = new FetchRequestData().setMaxBytes(0);
+        BrokerCalls.byTopic(partitions, calls.routes::route)
+                .values()
+                .forEach(routes -> request.topics()
+                        .add(new FetchTopic()
+                                .setTopicId(routes.getFirst().topicId)
+                                .setPartitions(routes.stream()
+                                        .map(route -> new FetchPartition()
+                                                .setPartition(route.partition.index())
+                                                .setFetchOffset(Long.MAX_VALUE)
+                                                .setLastFetchedEpoch(route.leaderEpoch))
+                                        .toList())));
         return request;
     }
 
-    private static Map<Partition, Long> offsetsIn(ListOffsetsResponseData answer) {
+    /// A follower tells nothing until it has a batch of that epoch.
+    private Map<Partition, Long> offsetsIn(FetchResponseData answer, Ends.Kind kind, List<Partition> asked) {
         Map<Partition, Long> offsets = new HashMap<>();
-        answer.topics()
-                .forEach(topic -> topic.partitions().stream()
-                        .filter(found -> found.errorCode() == Errors.NONE.code())
-                        .forEach(found ->
-                                offsets.put(new Partition(topic.name(), found.partitionIndex()), found.offset())));
+        for (Partition partition : asked) {
+            PartitionData found = Fetcher.find(answer, calls.routes.route(partition));
+            if (found != null && FetchResponse.isDivergingEpoch(found)) {
+                offsets.put(
+                        partition,
+                        kind == Ends.Kind.OWN ? found.divergingEpoch().endOffset() : found.highWatermark());
+            }
+        }
         return offsets;
     }
 

@@ -7,10 +7,14 @@ import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.kafka.ScriptedBroker.Belief;
+import dev.tidewater.kafka.replicas.Ends;
+import dev.tidewater.kafka.replicas.SlowBrokers;
 import dev.tidewater.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -64,6 +68,34 @@ class DeposedLeaderTest {
     void aFollowerThatWasCutOffWithTheOldLeaderProvesNothing() {
         elect(2);
         assertThat(join(log.leadersEnd(PARTITION))).isEqualTo(21);
+    }
+
+    /// It says "not the leader", just as a follower does that confirms the epoch.
+    @Test
+    void aBrokerThatNoLongerHasThePartitionProvesNothing() {
+        brokers.get(2).isReplica = false;
+        int before = brokers.get(2).offsetRequests.get();
+        CompletableFuture<Long> end = log.provenEnd(PARTITION);
+        log.await(
+                "an answer or more questions",
+                Rig.TIMEOUT,
+                () -> end.isDone() || brokers.get(2).offsetRequests.get() > before + 3);
+        assertThat(end).isNotDone();
+    }
+
+    @Test
+    void theProbeOfSlowBrokersNeedsNoBrokersPermission() {
+        try (ReplicaProbe probe =
+                new ReplicaProbe(new KafkaConfig(brokers.getFirst().address()), List.of(ScriptedBroker.TOPIC))) {
+            Map<Integer, Map<Partition, Long>> told = new HashMap<>();
+            log.await("all brokers' answers", Rig.TIMEOUT, () -> {
+                probe.round(probe.map(Set.of()), SlowBrokers.ROUND).answers().stream()
+                        .filter(ends -> ends.kind() == Ends.Kind.OWN)
+                        .forEach(ends -> told.put(ends.broker(), ends.offsets()));
+                return told.size() == brokers.size();
+            });
+            assertThat(told.values()).containsOnly(Map.of(PARTITION, 11L));
+        }
     }
 
     @Test

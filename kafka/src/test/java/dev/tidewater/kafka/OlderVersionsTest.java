@@ -22,6 +22,7 @@ class OlderVersionsTest {
             ApiKeys.METADATA, 10,
             ApiKeys.PRODUCE, 7,
             ApiKeys.LIST_OFFSETS, 4,
+            ApiKeys.OFFSET_FOR_LEADER_EPOCH, 3,
             ApiKeys.INIT_PRODUCER_ID, 1,
             ApiKeys.FIND_COORDINATOR, 2,
             ApiKeys.ADD_PARTITIONS_TO_TXN, 1,
@@ -41,6 +42,7 @@ class OlderVersionsTest {
             rig.write(log, partition, "one", "two");
             assertThat(rig.readAll(log, partition, 0)).containsExactly("one", "two");
             assertThat(rig.join(log.provenEnd(partition))).isEqualTo(2);
+            assertThat(rig.join(log.leadersEnd(partition))).isEqualTo(2);
         }
     }
 

@@ -20,6 +20,7 @@ import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
@@ -28,6 +29,10 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.OffsetForLeaderTopicResult;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -72,6 +77,9 @@ final class ScriptedBroker implements AutoCloseable {
 
     /// The topic's `min.insync.replicas`, or null if the client may not read its settings.
     volatile @Nullable Integer minInSync = 2;
+
+    /// False once the partition has been moved away from it.
+    volatile boolean isReplica = true;
 
     volatile Belief belief;
     /// What its metadata says, if that is not its belief.
@@ -132,6 +140,9 @@ final class ScriptedBroker implements AutoCloseable {
             case METADATA -> metadata(Objects.requireNonNullElse(described, belief));
             case LIST_OFFSETS ->
                 offsets(belief, ListOffsetsRequest.parse(new ByteBufferAccessor(body), header.apiVersion()));
+            case OFFSET_FOR_LEADER_EPOCH ->
+                epochEnds(
+                        belief, new OffsetForLeaderEpochRequestData(new ByteBufferAccessor(body), header.apiVersion()));
             case FETCH ->
                 fetch(FetchRequest.parse(new ByteBufferAccessor(body), header.apiVersion())
                         .data());
@@ -183,15 +194,26 @@ final class ScriptedBroker implements AutoCloseable {
 
     private ApiMessage fetch(FetchRequestData request) {
         long offset = request.topics().getFirst().partitions().getFirst().fetchOffset();
+        PartitionData data = offset == Long.MAX_VALUE
+                ? diverging(belief)
+                : batches.isEmpty() ? remote(request) : local(batches, offset);
         return new FetchResponseData()
                 .setResponses(List.of(new FetchResponseData.FetchableTopicResponse()
                         .setTopicId(TOPIC_ID)
-                        .setPartitions(List.of(batches.isEmpty() ? remote(request) : local(batches, offset)))));
+                        .setPartitions(List.of(data))));
+    }
+
+    private static PartitionData diverging(Belief now) {
+        return new PartitionData()
+                .setHighWatermark(now.replicatedEnd())
+                .setDivergingEpoch(new FetchResponseData.EpochEndOffset()
+                        .setEpoch(now.epoch())
+                        .setEndOffset(now.end()));
     }
 
     /// Like Kafka, it searches by the offsets in the batches, and ends by its own count. It finds nothing behind a bad
     /// length, nor that batch itself if the length is far too great.
-    private FetchResponseData.PartitionData local(List<byte[]> log, long offset) {
+    private PartitionData local(List<byte[]> log, long offset) {
         int end = log.size() + missingBatches;
         ByteArrayOutputStream served = new ByteArrayOutputStream();
         int first = offset < end ? 0 : log.size();
@@ -201,7 +223,7 @@ final class ScriptedBroker implements AutoCloseable {
         if (first < log.size() && excessLength(log.get(first)) <= 1) {
             log.subList(first, log.size()).forEach(served::writeBytes);
         }
-        return new FetchResponseData.PartitionData()
+        return new PartitionData()
                 .setErrorCode((offset > end ? Errors.OFFSET_OUT_OF_RANGE : Errors.NONE).code())
                 .setHighWatermark(end)
                 .setLastStableOffset(end)
@@ -212,10 +234,10 @@ final class ScriptedBroker implements AutoCloseable {
         return BatchFormat.LEADER_EPOCH + ByteBuffer.wrap(batch).getInt(BatchFormat.LENGTH) - batch.length;
     }
 
-    private FetchResponseData.PartitionData remote(FetchRequestData request) {
+    private PartitionData remote(FetchRequestData request) {
         boolean isRead = request.maxWaitMs() >= remoteReadMs
                 && request.topics().getFirst().partitions().getFirst().fetchOffset() == 0;
-        return new FetchResponseData.PartitionData()
+        return new PartitionData()
                 .setHighWatermark(1)
                 .setLastStableOffset(1)
                 .setRecords(
@@ -225,24 +247,43 @@ final class ScriptedBroker implements AutoCloseable {
                                 : MemoryRecords.EMPTY);
     }
 
+    /// Like Kafka 4.5, it takes any asker but a consumer for a broker, which the job has no permission to be.
     private ApiMessage offsets(Belief now, ListOffsetsRequest request) {
         offsetRequests.incrementAndGet();
         var asked = request.topics().getFirst().partitions().getFirst();
-        int epoch = asked.currentLeaderEpoch();
-        boolean isConsumer = request.replicaId() == ListOffsetsRequest.CONSUMER_REPLICA_ID;
-        var result = new ListOffsetsPartitionResponse();
-        if (epoch != now.epoch()) {
-            result.setErrorCode(
-                    (epoch < now.epoch() ? Errors.FENCED_LEADER_EPOCH : Errors.UNKNOWN_LEADER_EPOCH).code());
-        } else if (isConsumer && now.leader() != cluster.indexOf(this)) {
-            result.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
-        } else if (!batches.isEmpty() && asked.timestamp() != ListOffsetsRequest.LATEST_TIMESTAMP) {
-            result.setOffset(0);
-        } else {
-            result.setOffset(isConsumer ? now.replicatedEnd() : now.end());
+        Errors error = request.replicaId() == ListOffsetsRequest.CONSUMER_REPLICA_ID
+                ? refusal(now, asked.currentLeaderEpoch())
+                : Errors.TOPIC_AUTHORIZATION_FAILED;
+        var result = new ListOffsetsPartitionResponse().setErrorCode(error.code());
+        if (error == Errors.NONE) {
+            boolean isStart = !batches.isEmpty() && asked.timestamp() != ListOffsetsRequest.LATEST_TIMESTAMP;
+            result.setOffset(isStart ? 0 : now.replicatedEnd());
         }
         return new ListOffsetsResponseData()
                 .setTopics(List.of(new ListOffsetsTopicResponse().setName(TOPIC).setPartitions(List.of(result))));
+    }
+
+    private ApiMessage epochEnds(Belief now, OffsetForLeaderEpochRequestData request) {
+        offsetRequests.incrementAndGet();
+        var topic = new OffsetForLeaderTopicResult().setTopic(TOPIC);
+        for (var asked : request.topics().find(TOPIC).partitions()) {
+            Errors error = refusal(now, asked.currentLeaderEpoch());
+            topic.partitions()
+                    .add(new EpochEndOffset()
+                            .setErrorCode(error.code())
+                            .setEndOffset(error == Errors.NONE ? now.end() : -1));
+        }
+        var answer = new OffsetForLeaderEpochResponseData();
+        answer.topics().add(topic);
+        return answer;
+    }
+
+    /// In the order of Kafka's checks.
+    private Errors refusal(Belief now, int epoch) {
+        if (isReplica && epoch != now.epoch()) {
+            return epoch < now.epoch() ? Errors.FENCED_LEADER_EPOCH : Errors.UNKNOWN_LEADER_EPOCH;
+        }
+        return isReplica && now.leader() == cluster.indexOf(this) ? Errors.NONE : Errors.NOT_LEADER_OR_FOLLOWER;
     }
 
     @Override
