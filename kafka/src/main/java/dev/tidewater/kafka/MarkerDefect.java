@@ -24,14 +24,16 @@ final class MarkerDefect {
         UNKNOWN
     }
 
-    static final String REFUSAL = "its next records are in a transaction, which Kafka 4.3 and later can give the wrong"
+    static final String REFUSAL = "its next records are in a transaction, which Kafka 4.3 and 4.4.0 can give the wrong"
             + " outcome (KAFKA-20734). If your brokers have the fix, set kafka." + KafkaConfig.BROKER_KEEPS_MARKERS
             + " = true and restart the workers and the coordinators";
 
     private static final Logger LOG = LoggerFactory.getLogger(MarkerDefect.class);
 
-    /// The first level of `metadata.version` that only Kafka 4.3 and later support. None of those is known to be sound.
+    /// The first level of `metadata.version` that only Kafka 4.3 and later support.
     private static final int KAFKA_4_3 = 30;
+    /// The first that 4.4 lacks even as an unstable one. 4.5 has the fix, and so has 4.4.1, which no level shows.
+    private static final int KAFKA_4_5 = 35;
 
     /// Brokers may be upgraded while the job runs.
     private static final long INTERVAL_NS = 5 * SECOND;
@@ -41,6 +43,11 @@ final class MarkerDefect {
     private final boolean isRuledOut;
     /// The brokers that have answered as sound, and have been live ever since.
     private final Set<Integer> sound = new HashSet<>();
+
+    /// Those with a question under way.
+    private final Set<Integer> asked = new HashSet<>();
+    /// Those that this round has warned of.
+    private final Set<Integer> named = new HashSet<>();
 
     /// A transaction that a faulty broker has ended stays in doubt when that broker is gone.
     private boolean hasMetFaulty;
@@ -59,13 +66,20 @@ final class MarkerDefect {
         }
         Map<Integer, Broker> live = routes.brokersById();
         sound.retainAll(live.keySet());
-        if (time.nowNs() >= dueNs) {
+        boolean isDue = time.nowNs() >= dueNs;
+        if (isDue) {
             if (time.nowNs() >= dueNs + INTERVAL_NS) {
                 sound.clear(); // Nobody has watched them meanwhile.
             }
             dueNs = time.nowNs() + INTERVAL_NS;
-            live.forEach(this::askVersion);
+            named.clear();
         }
+        live.forEach((id, broker) -> {
+            // One that has just been listed holds all transactions up, so it does not wait for the next round.
+            if ((isDue || !(sound.contains(id) || hasMetFaulty)) && asked.add(id)) {
+                askVersion(id, broker);
+            }
+        });
         if (hasMetFaulty) {
             return Verdict.PRESENT;
         }
@@ -88,7 +102,7 @@ final class MarkerDefect {
 
     static boolean isFaultyVersion(ApiVersionsResponseData answer) {
         var levels = answer.supportedFeatures().find("metadata.version");
-        return levels != null && levels.maxVersion() >= KAFKA_4_3;
+        return levels != null && levels.maxVersion() >= KAFKA_4_3 && levels.maxVersion() < KAFKA_4_5;
     }
 
     /// Tidewater's own brokers have the setting. Kafka hides the value of one that it does not know.
@@ -107,12 +121,14 @@ final class MarkerDefect {
     }
 
     private void onSilence(int id) {
-        if (!sound.contains(id)) {
+        asked.remove(id);
+        if (!sound.contains(id) && named.add(id)) {
             LOG.warn("Transactions are not read until broker {} has told its version, or has left the cluster.", id);
         }
     }
 
     private void note(int id, boolean isSound) {
+        asked.remove(id);
         if (isSound) {
             sound.add(id);
         } else {

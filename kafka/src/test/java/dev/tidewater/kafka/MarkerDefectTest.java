@@ -59,9 +59,9 @@ class MarkerDefectTest {
         }
     }
 
-    /// The newest levels of Kafka 4.2, 4.3 and 4.4, and one of a later release.
+    /// The newest levels of Kafka 4.2, 4.3 and 4.4, the one that 4.4 has as unstable, and those of later releases.
     @ParameterizedTest
-    @CsvSource({"29,false", "30,true", "33,true", "40,true"})
+    @CsvSource({"29,false", "30,true", "33,true", "34,true", "35,false", "40,false"})
     void theVersionIsToldByTheMetadataThatABrokerSupports(short level, boolean isFaulty) {
         var answer = new ApiVersionsResponseData();
         assertThat(MarkerDefect.isFaultyVersion(answer))

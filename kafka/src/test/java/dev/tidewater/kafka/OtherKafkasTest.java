@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -55,6 +56,31 @@ class OtherKafkasTest {
                         .isNotEqualTo(MarkerDefect.Verdict.ABSENT);
             } finally {
                 silent.admission.complete(null);
+            }
+        }
+    }
+
+    /// The clock stands still for the verdict, so no round of questions can fall due.
+    @Test
+    void aBrokerThatReturnsIsAskedForItsVersionAtOnce() throws IOException {
+        try (ScriptedBroker steady = new ScriptedBroker(cluster, BELIEF);
+                ScriptedBroker returning = new ScriptedBroker(cluster, BELIEF)) {
+            cluster.addAll(List.of(steady, returning));
+            cluster.forEach(broker -> broker.fenced = Set.of(1));
+            KafkaConfig config = new KafkaConfig(steady.address());
+            try (Network network = new Network(config, new LoopTime())) {
+                Routes routes = new Routes(config, network);
+                MarkerDefect defect = new MarkerDefect(routes, new LoopTime());
+                for (Set<Integer> fenced : List.of(Set.of(1), Set.<Integer>of(), Set.of(1), Set.<Integer>of())) {
+                    cluster.forEach(broker -> broker.fenced = fenced);
+                    run(network, () -> {
+                        routes.refreshSoon();
+                        routes.step();
+                        return routes.brokersById().size() == cluster.size() - fenced.size()
+                                && defect.verdict() == MarkerDefect.Verdict.ABSENT;
+                    });
+                    assertThat(defect.verdict()).isEqualTo(MarkerDefect.Verdict.ABSENT);
+                }
             }
         }
     }
