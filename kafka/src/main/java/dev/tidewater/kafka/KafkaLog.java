@@ -272,7 +272,7 @@ public final class KafkaLog implements Log, AutoCloseable {
     /// While any answer is overdue, [Routes] asks the brokers in turn who leads.
     @Override
     public boolean hasHeardAllBrokers(long withinMs) {
-        return routes.confirmedSince(time.exactNs() - withinMs * MS);
+        return routes.hasHeardAllSince(time.exactNs() - withinMs * MS);
     }
 
     @Override

@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
@@ -26,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /// Finds partitions' leaders, and notices when a topic stops being the one that was recorded.
 ///
-/// Each request goes to the next broker in turn, whether or not the last was answered, so a frozen or cut-off broker
+/// Each request goes to the next broker in its [turn][MetadataTurns], whether or not the last was answered, so a frozen
+/// or cut-off broker
 /// delays nothing.
 final class Routes {
     private static final long URGENT_INTERVAL_NS = 100 * MS;
@@ -60,14 +60,14 @@ final class Routes {
     private final Map<String, TopicIdentity> recorded;
     private final Set<String> growing;
     private final Map<String, Watched> topics = new HashMap<>();
-    private final List<Broker> bootstrap = new ArrayList<>();
-    /// Those to ask in turn: the live brokers, and the bootstrap addresses in case all of those have moved.
-    private final List<Broker> candidates = new ArrayList<>();
+    private final MetadataTurns turns;
     private final Map<Integer, Broker> everListed = new HashMap<>();
     private Map<Integer, Broker> live = Map.of();
-    private int turn = ThreadLocalRandom.current().nextInt(1 << 16);
     private long askedNs = -URGENT_INTERVAL_NS;
     private long dueNs;
+    /// Whether only the age of the last answer makes the next request due.
+    private boolean isCalm;
+
     private long silentDueNs;
     private long awaitsAllUntilNs;
 
@@ -77,6 +77,7 @@ final class Routes {
         this.config = config;
         this.recorded = config.topics();
         this.growing = config.growing();
+        List<Broker> bootstrap = new ArrayList<>();
         for (String address : config.bootstrap().split(",", -1)) {
             String host = Utils.getHost(address.strip());
             Integer port = Utils.getPort(address.strip());
@@ -85,7 +86,7 @@ final class Routes {
             }
             bootstrap.add(network.broker(host, port));
         }
-        candidates.addAll(bootstrap);
+        turns = new MetadataTurns(bootstrap);
     }
 
     Route route(Partition partition) {
@@ -162,6 +163,7 @@ final class Routes {
     }
 
     void refreshSoon() {
+        isCalm = false;
         dueNs = Math.min(dueNs, askedNs + URGENT_INTERVAL_NS);
         time.wakeAt(dueNs);
     }
@@ -169,6 +171,15 @@ final class Routes {
     /// Whether every live broker has answered a request sent after `timeNs`. Then a leader that is still in its route
     /// is not just one that has been cut off. Most brokers prove nothing: the controllers may be elsewhere.
     boolean confirmedSince(long timeNs) {
+        boolean isConfirmed = hasHeardAllSince(timeNs);
+        if (!isConfirmed) {
+            turns.widen();
+        }
+        return isConfirmed;
+    }
+
+    /// The same, for a caller that does not wait for it.
+    boolean hasHeardAllSince(long timeNs) {
         boolean isConfirmed =
                 !live.isEmpty() && silentSince(live.keySet(), timeNs).isEmpty();
         if (!isConfirmed) {
@@ -215,12 +226,8 @@ final class Routes {
         // Only an answer puts the next request off for longer.
         dueNs = nowNs + URGENT_INTERVAL_NS;
         time.wakeAt(dueNs);
-        for (int i = 0; i < candidates.size(); i++) {
-            turn = (turn + 1) % candidates.size();
-            if (ask(candidates.get(turn))) {
-                return;
-            }
-        }
+        turns.next(isCalm, this::ask);
+        isCalm = false;
     }
 
     /// Returns whether the broker had a free connection.
@@ -253,8 +260,7 @@ final class Routes {
         live.values().stream()
                 .filter(broker -> !listed.containsValue(broker))
                 .forEach(broker -> broker.onLostLeadership(time.nowNs()));
-        listed.values().stream().filter(broker -> !candidates.contains(broker)).forEach(candidates::add);
-        candidates.removeIf(broker -> !listed.containsValue(broker) && !bootstrap.contains(broker));
+        turns.onListed(listed.values());
         live = listed;
         everListed.putAll(listed);
         for (MetadataResponseTopic described : answer.topics()) {
@@ -267,6 +273,7 @@ final class Routes {
                 .flatMap(topic -> topic.routes.values().stream())
                 .allMatch(route -> route.leader != null || route.gap != null);
         if (complete) {
+            isCalm = true;
             dueNs = askedNs + Math.max(URGENT_INTERVAL_NS, network.settings.metadataAgeNs);
         }
     }
@@ -336,6 +343,7 @@ final class Routes {
             List<Integer> silent = silentSince(partition.replicaNodes(), settledNs);
             if (!silent.isEmpty() || partition.replicaNodes().isEmpty()) {
                 if (time.nowNs() > settledNs) {
+                    turns.widen();
                     onUnconfirmed();
                     network.warn("%s: waiting for brokers %s, which may know of a later leader than the others"
                             .formatted(route.partition, silent));
