@@ -36,10 +36,27 @@ public final class TopicTrimmer {
         // The end comes first, since it must not include a record that has arrived after the search.
         Map<TopicPartition, Long> ends = topics.offsets(sought.keySet(), OffsetSpec.latest());
         Map<Partition, Long> offsets = new HashMap<>();
-        topics.join(topics.admin().listOffsets(sought).all())
-                .forEach((name, first) -> offsets.put(
-                        partitionOf(name), first.offset() >= 0 ? first.offset() : requireNonNull(ends.get(name))));
+        Map<TopicPartition, OffsetSpec> unfound = new HashMap<>();
+        topics.join(topics.admin().listOffsets(sought).all()).forEach((name, first) -> {
+            offsets.put(partitionOf(name), first.offset() >= 0 ? first.offset() : requireNonNull(ends.get(name)));
+            if (first.offset() < 0) {
+                unfound.put(name, OffsetSpec.maxTimestamp());
+            }
+        });
+        // Kafka gives up in a segment whose late records have been trimmed, though later ones have some (KAFKA-21317).
+        topics.join(topics.admin().listOffsets(unfound).all()).forEach((name, latest) -> {
+            long timestampMs = requireNonNull(timestampsMs.get(partitionOf(name)));
+            if (latest.offset() >= 0 && latest.timestamp() >= timestampMs) {
+                offsets.merge(partitionOf(name), readUntil(partitionOf(name), timestampMs), Math::min);
+            }
+        });
         return offsets;
+    }
+
+    private long readUntil(Partition partition, long timestampMs) {
+        try (BlockingLog log = new BlockingLog(topics)) {
+            return log.find(partition, 0, record -> record.timestampMs() >= timestampMs);
+        }
     }
 
     /// The same for all of a topic's partitions, in order.

@@ -57,6 +57,19 @@ class StartSearchTest extends OnSharedBrokers {
         assertThat(StartSearch.firstFrom(brokers.topics, topic, 900_001)).containsExactly(3L);
     }
 
+    /// Kafka's own search finds nothing here, which would pass for "all records are older" (KAFKA-21317).
+    @Test
+    void soDoesTheSearchForWhatToTrim() {
+        KafkaProducer<String, String> producer = rig.stockProducer(Map.of());
+        send(producer, 5_000);
+        send(producer, 1_000);
+        send(producer, 900_000);
+        brokers.trim(new Partition(topic, 0), 1);
+
+        assertThat(brokers.trimmer.firstFrom(topic, 4_000)).containsExactly(2L);
+        assertThat(brokers.trimmer.firstFrom(topic, 900_001)).containsExactly(3L);
+    }
+
     @Test
     void neitherAMarkerNorAnAbortedRecordIsAStart() {
         KafkaProducer<String, String> producer = inTransaction();
