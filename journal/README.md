@@ -109,6 +109,8 @@ All of these are for correctness.
 | Decision | What won |
 |---|---|
 | [Brokers forget fences](forgotten-fences.md) | A writer sends under a short lease, and looks for a batch in doubt before it sends it again. |
+| [Asking replicas with a consumer's permissions](consumers-requests.md) | Proofs use OffsetForLeaderEpoch, and the probe a fetch from beyond the end, so Kafka 4.5 needs no further ACL. |
+| [Mismatches with Kafka and S3](outside-services.md) | Eight were shown by tests and changed, and seven are left with their reasons. |
 | [Whether exchanges are fenced](fenced-exchanges.md) | They are, with one lease for each lane. This overturned the first design. |
 | [Inputs that Kafka's producer doubled](doubled-inputs.md) | The cause is in that client, and two of its settings exclude it. |
 | [Brokers with empty or old disks](broker-disks.md) | Disks are compared before Kafka starts, and what is missing is copied. |
