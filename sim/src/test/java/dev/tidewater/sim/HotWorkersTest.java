@@ -1,5 +1,7 @@
 package dev.tidewater.sim;
 
+import dev.tidewater.sim.cluster.Node;
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.tidewater.sim.world.Scheduler.MS;
 import static dev.tidewater.sim.world.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -123,6 +125,25 @@ class HotWorkersTest {
                     .as("the second round")
                     .isLessThan(50);
             assertThatNobodyIsBlamed(scene);
+        }
+    }
+
+    /// The kill comes while the first bins are on their way.
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void reliefGoesOnWithoutTheLeaderOrATaker(boolean killsLeader) {
+        try (LoadedScene scene = warmScene(Extra.NOTHING, true)) {
+            Node victim = killsLeader
+                    ? scene.cluster.leaders().getFirst()
+                    : scene.cluster.workers().getLast();
+            scene.scheduler.after(700 * MS, victim::kill);
+            long fromMs = scene.nowMs();
+            feed(scene, 20, 3, 0.5, 0.5, 0.5);
+            scene.finish();
+
+            assertThat(scene.waitMs(LoadedScene.ANSWERS, 0.99, fromMs + 15_000, fromMs + 20_000))
+                    .isLessThan(50);
+            assertThat(scene.leader().status().workers()).allMatch(worker -> worker.demoted() == null);
         }
     }
 

@@ -122,7 +122,7 @@ final class Relief {
             List<Remedy.Handful> handfuls = shedding.handfuls();
             if (!handfuls.isEmpty()) {
                 writer.dueMs = nowMs + RECONSIDER_MS;
-                remedies.add(new Remedy.Hand(writer.slot, writer.verdict != null, handfuls));
+                remedies.add(new Remedy.Hand(writer.slot, writer.verdict != null, load, handfuls));
                 handfuls.forEach(handful -> note(writer, handful.lane(), handful.bins(), nowMs));
                 loads.putAll(shedding.given());
                 shedding.given()

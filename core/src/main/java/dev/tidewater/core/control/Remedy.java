@@ -19,7 +19,8 @@ public sealed interface Remedy {
     /// Bins are to go to writers that have them already.
     ///
     /// @param isSlow whether that is because of their owner's machine, and not of their load
-    record Hand(Slot from, boolean isSlow, List<Handful> handfuls) implements Remedy {}
+    /// @param load the share of its thread that all its bins ask for
+    record Hand(Slot from, boolean isSlow, double load, List<Handful> handfuls) implements Remedy {}
 
     /// Some of a lane's bins, and the standby that is to have them.
     record Handful(LaneId lane, BinSet bins, Slot to, boolean isWarm) {}

@@ -59,9 +59,8 @@ public final class ClusterState {
     private final List<JobVersion> upgrades = new ArrayList<>();
     private final List<Logbook.Accepted> acceptances = new ArrayList<>();
     private ClusterRecord.Claim leader = new ClusterRecord.Claim(0, "", -1);
-    /// The autopilot relieves an overloaded worker in seconds, and follows load that shifts. It is off at first, since
-    /// it undoes what operators place by hand, and showed no gain with shifting load that workers could carry.
-    /// Turn it on where a worker may be offered more than it can do. See `journal/relief-and-autopilot.md`.
+    /// The autopilot relieves a hot worker in about a second. It is off at first, since it may move bins that operators
+    /// have placed by hand. Turn it on where a worker may be offered more than it can do. See `journal/controller.md`.
     private boolean autopilot;
 
     private SavepointBook savepoints;

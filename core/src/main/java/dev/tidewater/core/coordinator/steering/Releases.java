@@ -63,7 +63,7 @@ public final class Releases {
             if (isToLoseAll(owner)) {
                 long waitMs = expectedWaitMs(owner);
                 long takeoverMs = takeovers.expectedMs() * (isCovered.test(owner) ? 1 : COLD_TAKEOVERS);
-                if (waitMs > takeoverMs && !awaitsSharedBrokers(owner)) {
+                if (waitMs > takeoverMs && hasSuccessor() && !awaitsSharedBrokers(owner)) {
                     roster.doom(
                             owner,
                             "it is slow, and would need %d ms to release its bins, where a takeover needs %d"
@@ -71,6 +71,10 @@ public final class Releases {
                 }
             }
         }
+    }
+
+    private boolean hasSuccessor() {
+        return roster.takers().stream().anyMatch(taker -> !roster.isDemoted(taker));
     }
 
     private boolean isToLoseAll(Member owner) {

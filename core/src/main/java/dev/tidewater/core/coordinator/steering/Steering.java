@@ -111,7 +111,17 @@ public final class Steering {
                 case Remedy.Fill fill -> planner.fill(fill);
             }
         }
+        hands.forEach(Steering::log);
         planner.hand(hands);
+    }
+
+    private static void log(Remedy.Hand hand) {
+        LOG.info(
+                "{} is {}, and its bins ask for {}% of its time, so {} of them go to their standbys",
+                hand.from(),
+                hand.isSlow() ? "slow" : "hot",
+                Math.round(100 * hand.load()),
+                hand.handfuls().stream().mapToInt(some -> some.bins().size()).sum());
     }
 
     private void demote(String worker, String reason) {
