@@ -22,6 +22,8 @@ final class Diagnosis {
     private static final double PAUSE_SHARE = 0.4;
     /// A thread that is denied this share of the time is hardly running. A sleep hides up to half of a stop.
     private static final double MOSTLY_DENIED = 0.35;
+    /// One that is denied so much is no chance, however busy the machines are.
+    private static final double WHOLLY_DENIED = 0.85;
     /// So many reports in a row show a grave fault.
     private static final int FEW = 3;
     /// A delay of so many times the target is grave.
@@ -77,6 +79,7 @@ final class Diagnosis {
     private boolean standsOut(Gauge owner, Peers peers) {
         double usualMs = peers.median(Figure.LONGEST_PAUSE_MS);
         return owner.howMany(FEW, report -> report.pauseMs() > LATER * usualMs) == FEW
+                || owner.share(FEW, Effort::deniedUs) >= WHOLLY_DENIED
                 || pauses(owner, 2 * Gauge.SECOND) == 2 * Gauge.SECOND;
     }
 

@@ -20,7 +20,7 @@ public final class Releases {
     /// A release needs so many trips through the log, and a thread that is stopped again and again misses each answer.
     private static final int TRIPS = 3;
     /// Bins without a warm successor have to be loaded and replayed, which takes about so many times longer.
-    private static final int COLD_TAKEOVERS = 10;
+    private static final int COLD_TAKEOVERS = 4;
     /// Every writer sends to the exchanges' brokers. If one in so many waits, those are to blame.
     private static final int WAITING_PARTS = 4;
 
