@@ -26,6 +26,7 @@ final class RoleSettings {
                     Setting.STANDBYS,
                     Setting.STUCK_INPUTS,
                     Setting.WORKER_TIMEOUT,
+                    Setting.LATENCY_TARGET,
                     Setting.WORKER_COPY_RATE,
                     Setting.CLUSTER_COPY_RATE,
                     Setting.INPUT_RETENTION,

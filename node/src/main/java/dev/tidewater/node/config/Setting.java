@@ -116,6 +116,8 @@ public final class Setting<T> {
             of("stuck-inputs", Values.oneOf(StuckPolicy.class), "park", "park or skip, for an input that never ends");
     public static final Setting<Duration> WORKER_TIMEOUT =
             of("worker-timeout", Setting::interval, null, "the silence after which a worker's bins are taken over");
+    public static final Setting<Duration> LATENCY_TARGET =
+            of("latency-target", Setting::interval, null, "the latency beyond which a worker counts as late");
     public static final Setting<Long> WORKER_COPY_RATE =
             of("worker-copy-rate", Setting::rate, null, "the most bytes a second that moves copy to one worker");
     public static final Setting<Long> CLUSTER_COPY_RATE =

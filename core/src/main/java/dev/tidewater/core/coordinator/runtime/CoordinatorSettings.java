@@ -15,6 +15,7 @@ import java.time.Duration;
 /// @param summaryInterval how many records of a ledger the leader lets pass between summaries
 /// @param inputRetentionMs the time within which restore points are kept
 /// @param pointReachMs how far back they have to reach, if that is less
+/// @param latencyTargetMs the latency that the job's output is to stay within
 public record CoordinatorSettings(
         int expectedWorkers,
         long placementWaitMs,
@@ -25,7 +26,8 @@ public record CoordinatorSettings(
         long inputRetentionMs,
         long pointReachMs,
         PaceLimits pace,
-        StuckPolicy stuckInputs) {
+        StuckPolicy stuckInputs,
+        long latencyTargetMs) {
     public static final CoordinatorSettings DEFAULT = new CoordinatorSettings(
             1,
             15_000,
@@ -44,6 +46,25 @@ public record CoordinatorSettings(
         }
     }
 
+    /// With a latency target in proportion to the silence, so that raising that allows for slower machines in all.
+    public CoordinatorSettings(
+            int expectedWorkers,
+            long placementWaitMs,
+            int standbys,
+            long silenceMs,
+            long leaderTimeoutMs,
+            int summaryInterval,
+            long inputRetentionMs,
+            long pointReachMs,
+            PaceLimits pace,
+            StuckPolicy stuckInputs) {
+        this(expectedWorkers, placementWaitMs, standbys, silenceMs, leaderTimeoutMs, summaryInterval, inputRetentionMs, pointReachMs, pace, stuckInputs, usualTargetMs(silenceMs));
+    }
+
+    public static long usualTargetMs(long silenceMs) {
+        return Math.ceilDiv(silenceMs, 30);
+    }
+
     public CoordinatorSettings withExpectedWorkers(int workers) {
         return new CoordinatorSettings(
                 workers,
@@ -55,7 +76,8 @@ public record CoordinatorSettings(
                 inputRetentionMs,
                 pointReachMs,
                 pace,
-                stuckInputs);
+                stuckInputs,
+                latencyTargetMs);
     }
 
     public CoordinatorSettings withStandbys(int followers) {
@@ -69,7 +91,8 @@ public record CoordinatorSettings(
                 inputRetentionMs,
                 pointReachMs,
                 pace,
-                stuckInputs);
+                stuckInputs,
+                latencyTargetMs);
     }
 
     public CoordinatorSettings withSummaryInterval(int records) {
@@ -83,7 +106,8 @@ public record CoordinatorSettings(
                 inputRetentionMs,
                 pointReachMs,
                 pace,
-                stuckInputs);
+                stuckInputs,
+                latencyTargetMs);
     }
 
     public CoordinatorSettings withInputRetention(long retentionMs) {
@@ -97,7 +121,8 @@ public record CoordinatorSettings(
                 retentionMs,
                 pointReachMs,
                 pace,
-                stuckInputs);
+                stuckInputs,
+                latencyTargetMs);
     }
 
     public CoordinatorSettings withPointReach(long reachMs) {
@@ -111,12 +136,8 @@ public record CoordinatorSettings(
                 inputRetentionMs,
                 reachMs,
                 pace,
-                stuckInputs);
-    }
-
-    /// The latency that the job's output is to stay within.
-    public long latencyTargetMs() {
-        return silenceMs / 30;
+                stuckInputs,
+                latencyTargetMs);
     }
 
     public long reachMs() {
