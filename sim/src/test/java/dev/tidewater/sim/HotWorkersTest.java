@@ -1,7 +1,5 @@
 package dev.tidewater.sim;
 
-import dev.tidewater.sim.cluster.Node;
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.tidewater.sim.world.Scheduler.MS;
 import static dev.tidewater.sim.world.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -12,6 +10,7 @@ import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.sim.LoadedScene.Extra;
 import dev.tidewater.sim.LoadedScene.Load;
+import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.cluster.WorkerNode;
 import dev.tidewater.sim.world.Dice;
@@ -23,6 +22,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /// Four workers with standbys, each of which begins with one lane. A lane's usual load takes 36% of a thread.
 @Tag("slow")
@@ -123,6 +123,20 @@ class HotWorkersTest {
                     .isLessThan(400);
             assertThat(scene.waitMs(LoadedScene.ANSWERS, 0.99, fromMs + 40_000, fromMs + 79_000))
                     .as("the second round")
+                    .isLessThan(50);
+            assertThatNobodyIsBlamed(scene);
+        }
+    }
+
+    /// It takes 64% of a thread. The leader learns only seconds later which bin that is.
+    @Test
+    void aHotKeyIsGivenRoom() {
+        try (LoadedScene scene = warmScene(Extra.NOTHING, true)) {
+            long fromMs = scene.nowMs();
+            scene.scheduler.every(SECOND / 320, () -> scene.send("hot"));
+            scene.feed(20);
+
+            assertThat(scene.waitMs(LoadedScene.ANSWERS, 0.99, fromMs + 8_000, fromMs + 19_000))
                     .isLessThan(50);
             assertThatNobodyIsBlamed(scene);
         }

@@ -5,8 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleBiFunction;
 
-/// How the writers that are not known to be slow are doing at one moment. Each figure is worked out when first asked
-/// for.
+/// How the writers that are not known to be slow are doing at one moment. Figures are worked out only on demand.
 final class Peers {
     /// A writer that has not reported for so long may be held up itself.
     private static final long FRESH_MS = 400;

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /// Takes the excess off hot and slow writers. Handing bins to their standbys costs next to nothing, and is done at
 /// once. Copying them takes the store's and the taker's time, so it waits until the need has lasted, and then rests.
@@ -40,7 +41,7 @@ final class Relief {
     /// A closing holds up the events whose timers are due. That is no overload unless it lasts for so many reports.
     private static final int CLOSING_REPORTS = 5 * Gauge.SECOND;
 
-    private record Moved(long timeMs, LaneId lane, BinSet bins) {}
+    private record Moved(long timeMs, Slot from, LaneId lane, BinSet bins) {}
 
     private record Stuck(Watched writer, Shedding shedding, boolean isUrgent) {}
 
@@ -103,8 +104,6 @@ final class Relief {
             loads.put(taker.slot, taker.expectedLoad(nowMs));
         }
         double leastLoad = loads.values().stream().reduce(Double.MAX_VALUE, Math::min);
-        Map<LaneId, BinSet> moved = new HashMap<>();
-        moves.forEach(each -> moved.merge(each.lane(), each.bins(), BinSet::union));
         List<Stuck> stuck = new ArrayList<>();
         for (Watched writer : due) {
             writer.dueMs = nowMs + (writer.verdict == null ? VAIN_MS : RECONSIDER_MS);
@@ -112,6 +111,7 @@ final class Relief {
             if (leastLoad >= Shedding.ceiling(writer.verdict, load)) {
                 continue;
             }
+            Map<LaneId, BinSet> moved = movedTo(writer);
             Shedding shedding = new Shedding(
                     fleet.binsOf(writer.slot),
                     load,
@@ -140,9 +140,16 @@ final class Relief {
         }
     }
 
+    /// Those of other writers. A bin that was to leave this one, and is still there, has had its step rolled back.
+    private Map<LaneId, BinSet> movedTo(Watched writer) {
+        return moves.stream()
+                .filter(moved -> !moved.from().equals(writer.slot))
+                .collect(Collectors.toMap(Moved::lane, Moved::bins, BinSet::union));
+    }
+
     private void note(Watched from, LaneId lane, BinSet bins, long nowMs) {
         if (from.verdict == null) {
-            moves.add(new Moved(nowMs, lane, bins));
+            moves.add(new Moved(nowMs, from.slot, lane, bins));
         }
     }
 

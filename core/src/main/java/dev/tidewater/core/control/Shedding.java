@@ -48,8 +48,7 @@ final class Shedding {
     private double left;
 
     /// @param background the most that its bins in exchanges can have of the load. Their work is known only by the
-    /// number
-    ///     of their records, which may be far cheaper than events.
+    ///     number of their records, which may be far cheaper than events.
     /// @param verdict null if the writer is only hot
     /// @param takers the loads of the writers that may be given bins
     /// @param hasMoved whether a bin has lately been moved for its load. It moves again only to end an overload.

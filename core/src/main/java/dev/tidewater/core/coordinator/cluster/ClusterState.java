@@ -60,7 +60,8 @@ public final class ClusterState {
     private final List<Logbook.Accepted> acceptances = new ArrayList<>();
     private ClusterRecord.Claim leader = new ClusterRecord.Claim(0, "", -1);
     /// The autopilot relieves a hot worker in about a second. It is off at first, since it may move bins that operators
-    /// have placed by hand. Turn it on where a worker may be offered more than it can do. See `journal/controller.md`.
+    /// have placed by hand. Turn it on where a worker may be offered more than it can do.
+    /// See `journal/controller.md`.
     private boolean autopilot;
 
     private SavepointBook savepoints;

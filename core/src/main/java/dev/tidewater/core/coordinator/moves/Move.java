@@ -40,6 +40,7 @@ public final class Move {
 
     /// For how long a destination may take to get ready before its overload ends a step that only evens out load.
     private static final long OVERLOAD_MS = 10_000;
+    private static final long MISJUDGED_MS = 2_500;
     /// How often a step that has copied ahead is looked at. A plan may have thousands, and wait for minutes.
     private static final long RESTING_MS = 1_000;
 
@@ -337,7 +338,7 @@ public final class Move {
             rollBack(to.worker() + " is overloaded");
         } else if (isOptional() && roster.isDemoted(to)) {
             rollBack(to.worker() + " is slow");
-        } else if (isOptional() && lacksCapacity && catchUp.hasStalled(clock.nowMs())) {
+        } else if ((isOptional() && lacksCapacity && catchUp.hasStalled(clock.nowMs())) || isMisjudged(followed)) {
             rollBack(to.worker() + " cannot keep up with the bins");
         } else if (isGivenUp) {
             detour();
@@ -371,6 +372,16 @@ public final class Move {
         } else {
             commit(bins, to);
         }
+    }
+
+    /// The autopilot chooses standbys by figures that are some seconds old, and chooses again if one gets no nearer.
+    private boolean isMisjudged(Followed followed) {
+        return plan.kind() == Plan.Kind.AUTOPILOT
+                && step.toStandby()
+                && phase == Phase.COPYING
+                && phaseMs() > MISJUDGED_MS
+                && followed.behindMs() != null
+                && !catchUp.isGaining();
     }
 
     private void commit(BinSet bins, Member to) {

@@ -58,7 +58,18 @@ public record CoordinatorSettings(
             long pointReachMs,
             PaceLimits pace,
             StuckPolicy stuckInputs) {
-        this(expectedWorkers, placementWaitMs, standbys, silenceMs, leaderTimeoutMs, summaryInterval, inputRetentionMs, pointReachMs, pace, stuckInputs, usualTargetMs(silenceMs));
+        this(
+                expectedWorkers,
+                placementWaitMs,
+                standbys,
+                silenceMs,
+                leaderTimeoutMs,
+                summaryInterval,
+                inputRetentionMs,
+                pointReachMs,
+                pace,
+                stuckInputs,
+                usualTargetMs(silenceMs));
     }
 
     public static long usualTargetMs(long silenceMs) {
