@@ -45,6 +45,11 @@ final class DatedInput {
         }
     }
 
+    /// How many events wait for a later record that settles their stamps.
+    long undated() {
+        return waiting.stream().filter(stored -> stored.payload().key() != null).count();
+    }
+
     private Optional<LaneStamps.Entry> firstAfter(long offset, Predicate<LaneStamps.Entry> test) {
         return waiting.stream()
                 .filter(stored -> stored.offset() > offset)

@@ -69,6 +69,7 @@ public final class OutputEqualsReference implements Invariant {
 
     private final Map<LaneId, ExchangeTime> exchangeTimes = new HashMap<>();
     private final List<BiConsumer<LaneId, Stored>> inputObservers = new ArrayList<>();
+    private final List<DatedInput> datedInputs = new ArrayList<>();
     private final TableHistory tables = new TableHistory();
     private Reference reference;
 
@@ -95,6 +96,7 @@ public final class OutputEqualsReference implements Invariant {
             if (layout.goesByStamps(stage)) {
                 DatedInput input = new DatedInput(signer, lane, () -> source(lane), stored -> onInput(lane, stored));
                 brokers.partition(stage.partition(lane.index())).observe(input::add);
+                datedInputs.add(input);
             } else if (stage.kind() == Stage.Kind.SOURCE) {
                 FerryFence fence = new FerryFence();
                 brokers.partition(stage.partition(lane.index())).observe(stored -> {
@@ -328,6 +330,7 @@ public final class OutputEqualsReference implements Invariant {
     }
 
     /// How many outputs the input so far has yet to give, including those of timers that nothing has made due.
+    /// An event that has no time yet counts as one.
     public long outstanding() {
         if (total < 0 || leftOutMs <= brokers.wallMs() + AWAITED_MS) {
             total = 0;
@@ -340,7 +343,9 @@ public final class OutputEqualsReference implements Invariant {
                     .forEach(lane -> whole.accept(
                             lane, Input.tick(Long.MAX_VALUE, END_OF_TIME_MS), new Signal.Frontier(END_OF_TIME_MS)));
         }
-        return total - matched;
+        return total
+                - matched
+                + datedInputs.stream().mapToLong(DatedInput::undated).sum();
     }
 
     /// Whether the last [#outstanding] left out copies whose time has not come.
