@@ -1,6 +1,5 @@
 package dev.tidewater.sim;
 
-import static dev.tidewater.sim.world.Scheduler.MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,14 +10,10 @@ import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Loss;
-import dev.tidewater.core.message.SilentBrokers;
-import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
-import dev.tidewater.core.model.Site;
-import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
@@ -28,7 +23,6 @@ import dev.tidewater.sim.log.Stored;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -285,36 +279,8 @@ class AcceptedLossTest {
     }
 
     @Test
-    void lostCopiesAreAcceptedOnlyOnceNoOlderNodeIsLeft() {
+    void anOlderJobsLostCopiesAreAccepted() {
         try (Scene bridged = Scene.bridged(Setup.standard(2, 1).withStandbys(1), Formats.THIRD)) {
-            AtomicBoolean isOlderThere = new AtomicBoolean(true);
-            WorkerMessage older = new WorkerMessage.Heartbeat(
-                    new Writer(999, "older", 0),
-                    Formats.THIRD,
-                    Formats.THIRD,
-                    true,
-                    true,
-                    0,
-                    0,
-                    false,
-                    false,
-                    SilentBrokers.NONE,
-                    List.of(),
-                    List.of(),
-                    List.of(),
-                    Site.UNKNOWN,
-                    List.of(),
-                    Map.of(),
-                    List.of(),
-                    0,
-                    0);
-            bridged.world
-                    .scheduler()
-                    .every(
-                            100 * MS,
-                            () -> bridged.cluster.leaders().stream()
-                                    .filter(_ -> isOlderThere.get())
-                                    .forEach(node -> node.run(leader -> leader.onMessage(older))));
             SimPartition home = bridged.world.input(new LaneId(0, 0));
             bridged.pass(15);
             bridged.send("key", "a");
@@ -325,10 +291,7 @@ class AcceptedLossTest {
             bridged.pass(10);
             loseJustBefore(bridged, home, end, "next");
 
-            assertThatThrownBy(bridged::acceptLosses).hasMessageContaining("first upgrade every node");
-            isOlderThere.set(false);
             bridged.pass(20);
-            assertThatThrownBy(bridged::acceptLosses).hasMessageContaining("no restore point");
             bridged.acceptLosses(new Recovery.KeepState(Map.of(home.name().toString(), end)));
 
             assertThat(bridged.output()).containsExactly("a 1", "b 2", "next 3");

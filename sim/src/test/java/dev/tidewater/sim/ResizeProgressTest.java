@@ -57,7 +57,7 @@ class ResizeProgressTest {
             }
             Resizer resizer = begin(scene, List.of());
             scene.sendFor(15);
-            assertThat(scene.leader().round().format()).isEqualTo(Formats.FIFTH);
+            assertThat(scene.leader().round().format()).isEqualTo(Formats.OLDEST_PEER);
             assertThat(scene.leader().status().upgrades().versions()).isEmpty();
 
             finish(scene, resizer, 60);

@@ -15,6 +15,7 @@ import dev.tidewater.core.model.Reuse;
 import dev.tidewater.core.savepoint.Allowances;
 import dev.tidewater.core.savepoint.RestoreRefusedException;
 import dev.tidewater.core.savepoint.Succession;
+import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.world.Scheduler;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /// New records count at offsets that a loss has freed, whatever was stored about the records that had them before.
@@ -69,14 +71,14 @@ class ReusedOffsetsTest {
         }
     }
 
-    /// The job keeps the format of release 0.5.0, and the restore finds none of its ledgers. A refusal would do too.
+    /// The savepoint is one of release 0.5.0, and the restore finds none of its job's ledgers. A refusal would do too.
     @Test
     @KnownBug(id = "backup-1", failsWith = "the answers at the freed offsets")
     void withoutTheLedgersSuchASavepointPassesOverNoRecord() throws IOException {
         try (Shop shop = Shop.heldAt(Formats.FIFTH, ReusedOffsetsTest::bridge)) {
             send(shop, "a", "lost", "lost");
             loseFrom(shop, 1);
-            Savepoint savepoint = shop.stop();
+            Savepoint savepoint = stopAsTheFifthReleaseDid(shop);
             try {
                 savepoint.succession(shop.kafka().layout().spec(), Set.of("in")).demandLossesKnown(Map::of);
                 shop.restore(savepoint, shop.kafka(), Allowances.NONE);
@@ -135,6 +137,24 @@ class ReusedOffsetsTest {
             sendKeyless(shop, "second");
             assertThat(Shop.read(shop.kafka(), "job.rejects")).containsExactly("first", "second");
         }
+    }
+
+    /// Its orders listed no reused offsets. So the leader's is replaced in the ledger, for its successor to carry out.
+    private static Savepoint stopAsTheFifthReleaseDid(Shop shop) throws IOException {
+        SimPartition ledger =
+                shop.kafka().brokers().partition(shop.kafka().layout().clusterLedger());
+        Predicate<Stored> isOrder = record -> new String(record.payload().value(), UTF_8).contains("\"reused\"");
+        shop.ask(true);
+        while (ledger.records().stream().noneMatch(isOrder)) {
+            shop.scheduler.runFor(Scheduler.MS);
+        }
+        shop.cluster.coordinators().forEach(Node::kill);
+        Stored.Payload order = ledger.records().getLast().payload();
+        String older = new String(order.value(), UTF_8).replace("\"reused\"", "\"unknown\"");
+        ledger.produce(new Stored.Payload(order.key(), older.getBytes(UTF_8), Map.of()));
+        shop.cluster.coordinators().forEach(Node::start);
+        shop.pass(5);
+        return shop.awaitSavepoint();
     }
 
     private static Shop bridged() {

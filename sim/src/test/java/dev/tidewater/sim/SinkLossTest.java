@@ -155,12 +155,7 @@ class SinkLossTest {
             old.pass(30);
             long from = old.sink.records().getFirst().offset();
             old.cluster.nodes().forEach(Node::kill);
-            // Release 0.5.0 leaves no such entries.
-            old.world
-                    .logbook()
-                    .putBack(old.world.logbook().entries().stream()
-                            .filter(entry -> !(entry instanceof Logbook.Gaps))
-                            .toList());
+            forgetPatrol(old);
             old.sink.loseBetween(from + 1, from + 2);
             old.sink.loseBetween(from + 5, from + 6);
             old.cluster.nodes().forEach(Node::start);
@@ -173,6 +168,15 @@ class SinkLossTest {
         }
     }
 
+    /// Release 0.5.0 has no patrol, and leaves none of its entries.
+    private static void forgetPatrol(Scene old) {
+        old.world
+                .logbook()
+                .putBack(old.world.logbook().entries().stream()
+                        .filter(entry -> !(entry instanceof Logbook.Gaps))
+                        .toList());
+    }
+
     /// The hole comes after the upgrade, ahead of the patrol's first pass.
     @Test
     @KnownBug(id = "salvage-2", failsWith = "the new hole in inherited output")
@@ -183,6 +187,7 @@ class SinkLossTest {
             IntStream.range(0, 11_000).forEach(_ -> old.send("key", "old"));
             old.pass(30);
             old.cluster.nodes().forEach(Node::kill);
+            forgetPatrol(old);
             old.cluster.releaseFormat();
             old.cluster.nodes().forEach(Node::start);
             old.await(() -> old.world.logbook().entries().stream().anyMatch(Logbook.Gaps.class::isInstance));
@@ -242,6 +247,7 @@ class SinkLossTest {
             old.pass(10);
             old.cluster.nodes().forEach(Node::kill);
             old.forgetAcceptedRanges();
+            forgetPatrol(old);
             old.cluster.releaseFormat();
             old.cluster.nodes().forEach(Node::start);
             old.pass(140);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tidewater.core.coordinator.cluster.ClusterRecord;
 import dev.tidewater.core.coordinator.frontier.Aggregator;
-import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.log.Landmark;
@@ -15,15 +14,11 @@ import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Loss;
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.model.Formats;
-import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
-import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.resize.Pause;
 import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.core.resize.Sizes;
 import dev.tidewater.core.resize.Takeover;
-import dev.tidewater.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -66,61 +61,6 @@ class ChangeOfLeaderTest {
         assertThat(stored.pages().about(own.subject()))
                 .anyMatch(each -> !((Logbook.LanePage) each).holders().equals(own.holders()));
         assertThat(stored.expected()).containsExactly(seen);
-    }
-
-    @Test
-    void soDoesItWhileEachLaneHasOneFile() {
-        Rig old = withAnOldWriter();
-        Logbook.LanePage own = pageOf(old);
-        var _ = old.logbook.write(
-                new Logbook.LanePage(own.lane(), 0, List.of(seen), own.ledger(), own.footing(), own.holders(), null));
-        old.startWriter("w1").format = Formats.FIFTH;
-        old.kill("w0");
-        old.run(10_000);
-
-        assertThat(pageOf(old).edition()).isNull();
-        assertThat(pageOf(old).holders()).isNotEqualTo(own.holders());
-        assertThat(pageOf(old).sightings()).containsExactly(seen);
-    }
-
-    @Test
-    void whileEachLaneHasOneFileAPageThatLandsLateLastsForOneRound() {
-        Rig old = withAnOldWriter();
-        Logbook.LanePage newest = overwriteANewerPage(old);
-        old.run(3_000);
-
-        assertThat(pageOf(old)).isEqualTo(newest);
-    }
-
-    @Test
-    @KnownBug(id = "J-3", failsWith = "the page that a new leader would find")
-    void norDoesItLastThatLong() {
-        Rig old = withAnOldWriter();
-        Logbook.LanePage newest = overwriteANewerPage(old);
-
-        assertThat(pageOf(old)).as("the page that a new leader would find").isEqualTo(newest);
-    }
-
-    private Rig withAnOldWriter() {
-        Rig old = new Rig(
-                new Layout(rig.layout.graph(), new JobSpec(4, 240, 2, 8, "secret", Map.of(), Formats.FIFTH)),
-                CoordinatorSettings.DEFAULT.withStandbys(0));
-        old.startCoordinator("c0");
-        old.startWriter("w0").format = Formats.FIFTH;
-        old.run(10_000);
-        return old;
-    }
-
-    /// Returns that page.
-    private static Logbook.LanePage overwriteANewerPage(Rig old) {
-        Logbook.LanePage late = pageOf(old);
-        old.startWriter("w1").format = Formats.FIFTH;
-        old.kill("w0");
-        old.run(20_000);
-        Logbook.LanePage newest = pageOf(old);
-        assertThat(newest).isNotEqualTo(late);
-        var _ = old.logbook.write(late);
-        return newest;
     }
 
     @Test

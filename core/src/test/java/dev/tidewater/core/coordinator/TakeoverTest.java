@@ -240,7 +240,7 @@ class TakeoverTest {
                 .containsExactly(other.worker());
     }
 
-    /// The process has led in a later term of the fourth format, and Kafka has been put back to before that.
+    /// The process has led in a later term, and Kafka has been put back to before that, and before the job's upgrade.
     @ParameterizedTest
     @ValueSource(ints = {Formats.THIRD, Formats.FOURTH})
     void aFenceIsRecordedThoughTheLedgerHasGoneBack(int format) {
@@ -252,12 +252,13 @@ class TakeoverTest {
         rig.aggregator.doWork();
         rig.aggregator = new Aggregator(rig.layout, rig.board, new MemoryLog(rig.topics, 998, rig.clock), rig.clock);
         rig.startCoordinator("c0");
-        List.of("w0", "w1").forEach(worker -> rig.startWriter(worker).format = format);
+        List.of("w0", "w1").forEach(worker -> rig.startWriter(worker).format = Formats.OLDEST_PEER);
         rig.run(2_000);
         rig.kill("w0");
         rig.run(5_000);
 
-        assertThat(rig.records(LedgerRecord.FormatRaised.class)).noneMatch(raised -> raised.format() > format);
+        assertThat(rig.records(LedgerRecord.FormatRaised.class))
+                .noneMatch(raised -> raised.format() > Formats.OLDEST_PEER);
         assertThat(rig.leader().status().binsWaiting()).isZero();
     }
 

@@ -8,6 +8,7 @@ import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.KafkaLog;
 import dev.tidewater.node.Retries;
 import dev.tidewater.node.Waits;
+import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.http.Standing;
 import dev.tidewater.node.http.Unavailable;
 import java.time.Duration;
@@ -48,6 +49,8 @@ final class CoordinatorLoop {
                 if (coordinator.isOutgrown()) {
                     return;
                 }
+            } catch (RefusedException e) {
+                throw new UserError(String.valueOf(e.getMessage()), e);
             }
             Retries.pause();
         }

@@ -78,7 +78,7 @@ public final class MigrationGate {
 
     /// A migration names offsets, so it holds only while the other logs still reach past it.
     private static UserError repair(JobRecord job, Migrated lost, ClusterState cluster, Config config) {
-        if (!hasBeenPassedBy(cluster)) {
+        if (cluster.format() < Formats.FIFTH) {
             return new UserError(
                     "Kafka has gone back to before the job '%s' was migrated. Stop all of its nodes, and run `tidewater migrate` as before."
                             .formatted(job.name()));
@@ -91,9 +91,10 @@ public final class MigrationGate {
                         .formatted(job.name()));
     }
 
-    /// Whether all of a job's nodes have run this release, which settles that it needed no conversion.
+    /// Whether all of a job's nodes have run 0.5.0 or a later release, which settles that it needed no conversion. The
+    /// format does not show that, since a leader raises it before any worker has passed this gate.
     public static boolean hasBeenPassedBy(ClusterState cluster) {
-        return cluster.format() >= Formats.FIFTH;
+        return cluster.upgrades().stream().anyMatch(version -> version.rules() >= Rules.FIFTH);
     }
 
     private static Optional<String> reasonIn(JobCode code) {

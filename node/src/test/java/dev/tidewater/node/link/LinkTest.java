@@ -42,8 +42,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 @Tag("slow")
@@ -94,13 +92,12 @@ class LinkTest {
         });
     }
 
-    @ParameterizedTest
-    @CsvSource({"4, false", "5, true"})
-    void onlyALeaderThatReadsBinaryReportsGetsThem(int format, boolean isBinary) throws Exception {
+    @Test
+    void aLeaderGetsBinaryReports() throws Exception {
         try (ServerSocket leader = new ServerSocket(0, 8, LOOPBACK)) {
             WriterLink link = link(Config.empty(), leader.getLocalPort());
             try (Socket socket = leader.accept()) {
-                socket.getOutputStream().write(Frames.encode(new Hello.Answer(format, null)));
+                socket.getOutputStream().write(Frames.encode(new Hello.Answer(Formats.OLDEST_PEER, "c1")));
                 socket.getOutputStream().write(Frames.encode(directions(1)));
                 eventually(() -> link.poll() != null);
                 link.sendToLeader(FrontierFramesTest.REPORT);
@@ -111,7 +108,7 @@ class LinkTest {
                 while (content.length == 0) {
                     content = in.readNBytes(in.readInt());
                 }
-                assertThat(FrontierFrames.isOne(content)).isEqualTo(isBinary);
+                assertThat(FrontierFrames.isOne(content)).isTrue();
             }
         }
     }
@@ -213,6 +210,7 @@ class LinkTest {
                 Frames.encode(new Hello(Hello.VERSION, Token.random().reveal(), "job", WRITER, Formats.NEWEST)),
                 Frames.encode(new Hello(Hello.VERSION, TOKEN.reveal(), "another job", WRITER, Formats.NEWEST)),
                 Frames.encode(new Hello(Hello.VERSION + 1, TOKEN.reveal(), "job", WRITER, Formats.NEWEST)),
+                Frames.encode(new Hello(Hello.VERSION, TOKEN.reveal(), "job", WRITER, Formats.FIFTH)),
                 Frames.encode(message(1)),
                 new byte[] {0, 0, 0, 0},
                 new byte[] {0, 16, 0, 0});
@@ -238,6 +236,7 @@ class LinkTest {
             WriterLink link = link(Config.empty(), deaf.getLocalPort());
             Socket first = deaf.accept();
             opened.add(first);
+            first.getOutputStream().write(Frames.encode(new Hello.Answer(Formats.NEWEST, "c1")));
             first.getOutputStream().write(Frames.encode(directions(1)));
             eventually(() -> link.poll() != null);
             KeyState large = new KeyState(1, Map.of("value", "x".repeat(100_000)), 0);
@@ -246,6 +245,26 @@ class LinkTest {
             }
             try (Socket second = deaf.accept()) {
                 assertThat(second.getInputStream().readNBytes(Integer.BYTES)).hasSize(Integer.BYTES);
+            }
+        }
+    }
+
+    @Test
+    void aWriterClosesItsLinkToACoordinatorOfTooEarlyARelease() throws IOException {
+        try (ServerSocket old = new ServerSocket(0, 8, LOOPBACK)) {
+            WriterLink link = link(Config.empty(), old.getLocalPort());
+            byte[] orders = Frames.encode(directions(1));
+            for (byte[] answer : List.of(Frames.encode(new Hello.Answer(Formats.FIFTH, "c1")), orders)) {
+                try (Socket socket = old.accept()) {
+                    socket.getOutputStream()
+                            .write(ByteBuffer.allocate(answer.length + orders.length)
+                                    .put(answer)
+                                    .put(orders)
+                                    .array());
+                    assertThat(socket.getInputStream().readAllBytes()).isNotEmpty();
+                }
+                assertThat(link.poll()).isNull();
+                assertThat(link.unreached()).hasSize(1);
             }
         }
     }

@@ -59,9 +59,10 @@ public final class Cluster {
         return archive;
     }
 
-    /// Has workers report a coordinator of an earlier release, so that the job keeps its first format and rules.
+    /// Has workers report a coordinator of an earlier release, so that the job keeps its first rules, and
+    /// gets no later format than [Formats#OLDEST_PEER].
     public void holdFormat() {
-        coordinatorsFormat = world.layout().spec().format();
+        coordinatorsFormat = Math.max(Formats.OLDEST_PEER, world.layout().spec().format());
     }
 
     /// Ends [#holdFormat], as the upgrade of the last node does.

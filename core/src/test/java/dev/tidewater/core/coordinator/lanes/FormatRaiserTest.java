@@ -2,13 +2,17 @@ package dev.tidewater.core.coordinator.lanes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.coordinator.Fixtures;
 import dev.tidewater.core.coordinator.Rig;
 import dev.tidewater.core.coordinator.StubWriter;
+import dev.tidewater.core.coordinator.cluster.ClusterRecord;
 import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
+import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
@@ -50,12 +54,36 @@ class FormatRaiserTest {
                     .isEqualTo(isRaised);
         }
         assertThat(rig.records(LedgerRecord.FormatRaised.class))
+                .filteredOn(raised -> raised.format() == Formats.NEWEST)
                 .hasSize(isRaised ? rig.layout.lanes().size() : 0);
     }
 
     @Test
+    void aLeadersFirstRecordInEachLedgerStopsTheNodesThatCannotRunBesideIt() {
+        rig.run(AMPLE_MS);
+
+        String oldest = String.valueOf(Formats.OLDEST_PEER);
+        assertThat(keys(rig.layout.clusterLedger())).as("after its claim").startsWith("1", oldest);
+        assertThat(rig.layout.lanes())
+                .allSatisfy(lane -> assertThat(keys(rig.layout.ledger(lane))).startsWith(oldest));
+    }
+
+    @Test
+    void aStandbyEndsBesideALeaderThatCannotRunWithIt() {
+        Rig old = new Rig(rig.layout, CoordinatorSettings.DEFAULT);
+        MemoryLog leader = new MemoryLog(old.topics, 7, old.clock);
+        LedgerCodec.append(leader.appender(old.layout.clusterLedger()), new ClusterRecord.Claim(1, "old", 7, 0));
+        old.startCoordinator("new");
+        old.run(500);
+        LedgerCodec.append(leader.appender(old.layout.pulse()), Map.of("term", 1, "writers", 2));
+
+        assertThatThrownBy(() -> old.run(500)).hasMessageContaining("Stop all of the job's workers and coordinators");
+        assertThat(old.topics.of(old.layout.clusterLedger())).hasSize(1);
+    }
+
+    @Test
     void itWaitsForTheLastOldWorker() {
-        rig.writer("w1").format = 0;
+        rig.writer("w1").format = Formats.OLDEST_PEER;
         rig.run(AMPLE_MS);
         assertRaised(false);
 
@@ -67,7 +95,7 @@ class FormatRaiserTest {
 
     @Test
     void theNewestRulesFollowInOneVersionAfterAPendingUpgradeAndLaterOnesKeepThem() {
-        rig.writer("w1").format = 0;
+        rig.writer("w1").format = Formats.OLDEST_PEER;
         rig.run(AMPLE_MS);
         long pendingMs = rig.clock.wallMs() + 3_600_000;
         JobVersion pending = rig.await(rig.leader().upgrade(2, "second", pendingMs));
@@ -86,7 +114,7 @@ class FormatRaiserTest {
 
     @Test
     void itWaitsForAnOldCoordinatorThatAnyWorkerReaches() {
-        rig.writer("w0").coordinatorsFormat = Formats.FIRST;
+        rig.writer("w0").coordinatorsFormat = Formats.OLDEST_PEER;
         rig.run(AMPLE_MS);
         assertRaised(false);
 
@@ -99,7 +127,7 @@ class FormatRaiserTest {
     void anOldWorkerThatReturnsGetsNoBinsAndIsSentToALedgerThatStopsIt() {
         rig.run(AMPLE_MS);
         StubWriter old = rig.startWriter("w2");
-        old.format = 0;
+        old.format = Formats.OLDEST_PEER;
         rig.writer("w1").running = false;
 
         rig.run(AMPLE_MS);
