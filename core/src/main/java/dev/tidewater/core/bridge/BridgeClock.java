@@ -7,7 +7,6 @@ import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.log.LogRecord;
-import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.wire.Origin.Timing;
 import dev.tidewater.core.wire.SourceTime;
@@ -26,7 +25,7 @@ final class BridgeClock {
     private long timeMs;
     private LateRecords late;
 
-    private @Nullable Timing timing;
+    private Timing timing = Timing.OWN_OR_ARRIVAL;
     private boolean isDeclared;
     private boolean isTable;
     private long latenessMs;
@@ -44,41 +43,38 @@ final class BridgeClock {
         this.late = start.lateRecords();
     }
 
-    /// @param format the one of the [Formats] that every node reads
-    void beginTurn(Bridging bridging, int format, long newPresentMs) {
+    void beginTurn(Bridging bridging, long newPresentMs) {
         BridgeTime declared = bridging.time();
         isDeclared = bridging.declaredTime() != null;
         isTable = bridging.isTable();
         presentMs = newPresentMs;
         delayMs = bridging.delayMs();
         latenessMs = declared instanceof OwnTimestamps own ? own.lateness().toMillis() - delayMs : 0;
-        timing = format >= Formats.FIFTH ? timingOf(declared, format) : null;
+        timing = timingOf(declared);
         if (timeMs > presentMs + SourceTime.SKEW_MS) {
             timeMs = 0; // A clock is or was wrong, and the lanes have not followed it.
         }
     }
 
-    private static Timing timingOf(BridgeTime declared, int format) {
+    private static Timing timingOf(BridgeTime declared) {
         return switch (declared) {
-            case BridgeTime.Arrival _ -> format >= Formats.SIXTH ? Timing.AFTER_ARRIVAL : Timing.ARRIVAL;
+            case BridgeTime.Arrival _ -> Timing.AFTER_ARRIVAL;
             case OwnTimestamps own ->
                 own.late() == BridgeTime.Late.REJECT ? Timing.OWN_OR_REJECTED : Timing.OWN_OR_ARRIVAL;
         };
     }
 
-    /// Null while nodes of an earlier release may run. Those apply each copy as it comes, so none can wait in its bin.
-    @Nullable
     Timing timing() {
         return timing;
     }
 
     /// Whether copies wait in their bins, and only frontier records move the lanes' time.
     boolean sorts() {
-        return timing != null && !goesByArrival();
+        return !goesByArrival();
     }
 
     boolean goesByArrival() {
-        return timing == Timing.ARRIVAL || timing == Timing.AFTER_ARRIVAL;
+        return timing == Timing.AFTER_ARRIVAL;
     }
 
     void onOwnClock(long wallMs) {
@@ -102,13 +98,10 @@ final class BridgeClock {
 
     /// The time that the copy of a record with this timestamp would have if it were made now.
     long timeOf(long stampMs) {
-        return switch (timing) {
-            case OWN_OR_ARRIVAL, OWN_OR_REJECTED ->
-                stampMs > SourceOrder.FIRST_MS && stampMs <= presentMs + MOST_AHEAD_MS ? stampMs : 0;
-            case AFTER_ARRIVAL -> passedMs();
-            case ARRIVAL -> Math.max(passedMs(), presentMs);
-            case null -> stampMs > presentMs + SourceTime.SKEW_MS ? passedMs() : Math.max(passedMs(), stampMs);
-        };
+        if (goesByArrival()) {
+            return passedMs();
+        }
+        return stampMs > SourceOrder.FIRST_MS && stampMs <= presentMs + MOST_AHEAD_MS ? stampMs : 0;
     }
 
     /// The same for the next record that is copied.

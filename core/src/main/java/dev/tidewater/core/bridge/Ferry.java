@@ -29,7 +29,6 @@ import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Origin.Timing;
 import dev.tidewater.core.wire.RollbackHeader;
 import dev.tidewater.core.wire.Signer;
-import dev.tidewater.core.wire.SourceTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -207,15 +206,14 @@ public final class Ferry implements AutoCloseable {
 
     /// Copies a slice of records, and returns how many.
     ///
-    /// @param format the one of the [Formats] that it may write. Once a [FerryFence] is due, it takes a new ferry.
     /// @throws LogGapException if the topic has been replaced, or has a record on which the job must decide
-    public int doWork(Bridging declared, int format, long nowMs, long presentMs) {
+    public int doWork(Bridging declared, long nowMs, long presentMs) {
         foreignCopies = declared.foreignCopies() == null
                         && spec.othersTopics().contains(share.stage().topic())
                 ? ForeignCopies.LEAVE_OUT
                 : declared.foreignCopies();
-        clock.beginTurn(declared, format, presentMs);
-        if (!hasFenced && FerryFence.isDue(spec, format)) {
+        clock.beginTurn(declared, presentMs);
+        if (!hasFenced && FerryFence.isDue(spec, Formats.OLDEST_PEER)) {
             hasFenced = true;
             IntStream.range(0, homes.length).filter(share::feeds).forEach(home -> appendFrontier(home, 0));
         }
@@ -290,37 +288,22 @@ public final class Ferry implements AutoCloseable {
     }
 
     private Merge.Turn take(long nowMs, long presentMs) {
-        return spec.format() == Formats.FIRST && merge.isBefore(migration)
-                ? takeOldBacklog(presentMs)
-                : switch (clock.timing()) {
-                    case AFTER_ARRIVAL ->
-                        arrivalOrder.take(sliceItems, nowMs, presentMs, clock::onArrivals, this::copy);
-                    case ARRIVAL -> merge.takeOnArrival(sliceItems, presentMs, this::copy);
-                    case OWN_OR_ARRIVAL, OWN_OR_REJECTED ->
-                        awaitsTime && !hasTime
-                                ? merge.scanAll(sliceItems, clock.latenessMs(), clock.passedMs(), presentMs)
-                                : merge.takeToSort(
-                                        sliceItems, clock.latenessMs(), clock.passedMs(), presentMs, this::copy);
-                    case null -> takeUnsorted(presentMs);
-                };
-    }
-
-    /// While nodes of an earlier release may run, bins apply each copy as it comes.
-    private Merge.Turn takeUnsorted(long presentMs) {
-        long latenessMs = clock.latenessMs();
-        long passedMs = clock.passedMs();
-        return arrears.holdsTime() || passedMs < presentMs - latenessMs - SourceTime.SKEW_MS
-                ? merge.takeWhileInOrder(
-                        sliceItems, latenessMs, passedMs, presentMs, arrears.boundMs(), clock::timeOf, this::copy)
-                : merge.takeInOrder(sliceItems, latenessMs, passedMs, presentMs, clock::timeOf, this::copy);
+        if (spec.format() == Formats.FIRST && merge.isBefore(migration)) {
+            return takeOldBacklog(presentMs);
+        }
+        if (clock.goesByArrival()) {
+            return arrivalOrder.take(sliceItems, nowMs, presentMs, clock::onArrivals, this::copy);
+        }
+        return awaitsTime && !hasTime
+                ? merge.scanAll(sliceItems, clock.latenessMs(), clock.passedMs(), presentMs)
+                : merge.takeToSort(sliceItems, clock.latenessMs(), clock.passedMs(), presentMs, this::copy);
     }
 
     /// What a bridge of the first format has left may be older than its lanes' time, which was that of the copying.
     /// Bins cannot sort such records, so they are copied in the order of their timestamps, while time stands still.
     private Merge.Turn takeOldBacklog(long presentMs) {
-        int taken = merge.takeInOrder(
-                        sliceItems, 0, 0, presentMs, stampMs -> Math.min(stampMs, migration.atMs()), this::copy)
-                .taken();
+        int taken =
+                merge.takeInOrder(sliceItems, presentMs, stampMs -> Math.min(stampMs, migration.atMs()), this::copy);
         return new Merge.Turn(taken, 0, 0);
     }
 
@@ -395,7 +378,7 @@ public final class Ferry implements AutoCloseable {
         if (share.feeds(home)) {
             if (!clock.sorts()) {
                 toldMs[home] = timeMs;
-                unreleased.set(home, clock.timing() == Timing.AFTER_ARRIVAL);
+                unreleased.set(home);
             } else if (key.length() > 0 && mayBeLate && !isLoading) {
                 clock.countIfLate(timeMs);
             }
@@ -516,11 +499,6 @@ public final class Ferry implements AutoCloseable {
             return gaps.notice();
         }
         String topic = share.stage().topic();
-        if (clock.timing() == null && merge.hasOvertaken()) {
-            return Optional.of(
-                    "the bridge of " + topic + " has a backlog that is out of order, which nodes before 0.5.0"
-                            + " cannot sort; it waits there until you have upgraded the remaining nodes");
-        }
         return arrears.holdsTime()
                 ? Optional.of(
                         "the records of " + topic + " arrive behind the clock, and would count on arrival after any"

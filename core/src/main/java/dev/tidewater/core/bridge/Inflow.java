@@ -161,11 +161,6 @@ final class Inflow implements AutoCloseable {
         return Math.min(scout.leastMs(records.position()), quietMs);
     }
 
-    /// See [Scout#overtakenMs].
-    long overtakenMs() {
-        return hasScanned() ? scout.overtakenMs() : Long.MAX_VALUE;
-    }
-
     boolean atEnd() {
         return records.atEnd();
     }

@@ -55,11 +55,6 @@ final class Merge implements AutoCloseable {
         all.forEach(inflow -> inflow.probe(presentMs));
     }
 
-    /// Hands on whatever has been fetched.
-    Turn takeOnArrival(int limit, long presentMs, Receiver receiver) {
-        return new Turn(takeInTurns(_ -> true, limit, receiver), 0, presentMs + 1);
-    }
-
     /// For some partitions, an offset up to which it has records at hand. They take turns, if there are too many.
     Map<Integer, Long> fetchedEnds() {
         Map<Integer, Long> ends = new TreeMap<>();
@@ -148,36 +143,26 @@ final class Merge implements AutoCloseable {
     }
 
     /// For records that count as they come. It hands on the partitions' heads by their times, each once no other
-    /// partition can be expected to get an earlier one.
-    Turn takeInOrder(
-            int limit, long latenessMs, long passedMs, long presentMs, LongUnaryOperator timeOf, Receiver receiver) {
+    /// partition can be expected to get an earlier one. Returns how many.
+    int takeInOrder(int limit, long presentMs, LongUnaryOperator timeOf, Receiver receiver) {
         all.forEach(inflow -> inflow.review(presentMs));
-        return takeHeads(_ -> true, limit, latenessMs, passedMs, timeOf, receiver);
-    }
-
-    /// The same for a backlog, where one stray timestamp could make all that follows late. It scans each record first,
-    /// and stops short of the first that is overtaken.
-    ///
-    /// @param heldMs time must stay below this too
-    Turn takeWhileInOrder(
-            int limit,
-            long latenessMs,
-            long passedMs,
-            long presentMs,
-            long heldMs,
-            LongUnaryOperator timeOf,
-            Receiver receiver) {
-        int scanned = scan(true, limit, passedMs, presentMs);
-        long boundMs =
-                Math.min(heldMs, least(inflow -> Math.min(inflow.overtakenMs(), inflow.trustedMs() - latenessMs)));
-        Turn turn = takeHeads(
-                head -> head.inflow.hasScanned() && head.timeMs < boundMs,
-                limit,
-                latenessMs,
-                passedMs,
-                timeOf,
-                receiver);
-        return new Turn(turn.taken(), scanned, turn.boundMs());
+        Queue<Head> heads = new PriorityQueue<>(EARLIEST_FIRST);
+        ToLongFunction<Inflow> findHead = inflow -> {
+            OptionalLong stampMs = inflow.headStampMs();
+            if (stampMs.isEmpty()) {
+                return inflow.trustedMs();
+            }
+            heads.add(new Head(inflow, timeOf.applyAsLong(stampMs.getAsLong())));
+            return Long.MAX_VALUE;
+        };
+        long quietMs = least(findHead);
+        int taken = 0;
+        while (taken < limit && !heads.isEmpty() && heads.element().timeMs() <= Math.max(0, quietMs)) {
+            Inflow first = heads.remove().inflow();
+            taken += first.take(1, receiver);
+            quietMs = Math.min(quietMs, findHead.applyAsLong(first));
+        }
+        return taken;
     }
 
     /// For the rows of a table that is loaded first, which count in the order of their copies. It hands on the least
@@ -223,44 +208,6 @@ final class Merge implements AutoCloseable {
     /// Whether it has handed on all before these offsets of the first partitions.
     boolean hasReached(List<Long> ends) {
         return IntStream.range(0, ends.size()).allMatch(index -> all.get(index).position() >= ends.get(index));
-    }
-
-    /// Whether a backlog has a record that [#takeWhileInOrder] stops short of.
-    boolean hasOvertaken() {
-        return all.stream().anyMatch(inflow -> inflow.overtakenMs() < Long.MAX_VALUE);
-    }
-
-    private Turn takeHeads(
-            Predicate<Head> mayGo,
-            int limit,
-            long latenessMs,
-            long passedMs,
-            LongUnaryOperator timeOf,
-            Receiver receiver) {
-        Queue<Head> heads = new PriorityQueue<>(EARLIEST_FIRST);
-        ToLongFunction<Inflow> findHead = inflow -> {
-            OptionalLong stampMs = inflow.headStampMs();
-            if (stampMs.isEmpty()) {
-                return inflow.trustedMs() - latenessMs;
-            }
-            heads.add(new Head(inflow, timeOf.applyAsLong(stampMs.getAsLong())));
-            return Long.MAX_VALUE;
-        };
-        long quietMs = least(findHead);
-        int taken = 0;
-        while (taken < limit
-                && !heads.isEmpty()
-                && heads.element().timeMs() <= Math.max(passedMs, quietMs)
-                && mayGo.test(heads.element())) {
-            Inflow first = heads.remove().inflow();
-            taken += first.take(1, receiver);
-            quietMs = Math.min(quietMs, findHead.applyAsLong(first));
-        }
-        long boundMs = least(inflow -> inflow.boundMs(latenessMs));
-        return new Turn(
-                taken,
-                0,
-                heads.isEmpty() ? boundMs : Math.min(boundMs, heads.element().timeMs()));
     }
 
     /// 0 while it knows of no partition.

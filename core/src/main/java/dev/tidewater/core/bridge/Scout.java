@@ -2,7 +2,6 @@ package dev.tidewater.core.bridge;
 
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
-import dev.tidewater.core.wire.SourceTime;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.LongConsumer;
@@ -26,8 +25,6 @@ final class Scout implements AutoCloseable {
 
     private @Nullable LogReader records;
     private long position;
-    private long highestMs;
-    private long overtakenMs = Long.MAX_VALUE;
 
     Scout(LongFunction<LogReader> readFrom, int blockOffsets, ToLongFunction<LogRecord> stampOf, LongConsumer onStamp) {
         this.stampOf = stampOf;
@@ -42,10 +39,6 @@ final class Scout implements AutoCloseable {
     /// @param passedMs timestamps up to this are late already, and hold nothing back
     /// @param latestMs no record counts at a timestamp after this
     int scan(long copied, long passedMs, long latestMs, int limit) {
-        if (copied >= position) {
-            highestMs = 0;
-            overtakenMs = Long.MAX_VALUE;
-        }
         if (records == null) {
             records = readFrom.apply(Math.max(position, copied));
         }
@@ -62,10 +55,6 @@ final class Scout implements AutoCloseable {
     }
 
     private void add(long offset, long stampMs) {
-        highestMs = Math.max(highestMs, stampMs);
-        if (stampMs < highestMs - SourceTime.SKEW_MS) {
-            overtakenMs = Math.min(overtakenMs, stampMs);
-        }
         while (!blocks.isEmpty() && blocks.getLast().leastMs() >= stampMs) {
             blocks.removeLast();
         }
@@ -80,11 +69,6 @@ final class Scout implements AutoCloseable {
             blocks.removeFirst();
         }
         return blocks.isEmpty() ? Long.MAX_VALUE : blocks.getFirst().leastMs();
-    }
-
-    /// The least timestamp in the backlog that follows one which is over a second later.
-    long overtakenMs() {
-        return overtakenMs;
     }
 
     /// It has scanned all that is still to be copied before this offset.

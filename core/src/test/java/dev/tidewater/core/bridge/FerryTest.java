@@ -80,7 +80,6 @@ class FerryTest {
     private final Signer signer = new Signer(layout.spec());
     private final List<Skip> skips = new ArrayList<>();
     private Bridging declared = Bridging.UNDECLARED;
-    private int format = Formats.NEWEST;
     private boolean isStampedByBrokers;
     private SizeLimit limit = (_, _) -> OptionalInt.empty();
     private Ferry ferry;
@@ -135,48 +134,9 @@ class FerryTest {
         assertThat(copies()).hasSize(30_000);
     }
 
-    @Test
-    void beforeTheFifthFormatThePartitionsHeadsAreMerged() {
-        format = Formats.FOURTH;
-        write(0, "a", OLD_MS);
-        write(0, "ahead", IN_2099_MS);
-        write(0, "d", OLD_MS + 6 * HOUR_MS);
-        write(1, "b", OLD_MS + 1);
-        write(1, "c", OLD_MS + 3);
-        write(1, "late", OLD_MS + 2);
-        run(1_000);
-        assertThat(copies())
-                .containsExactly(
-                        new Copy("a", OLD_MS),
-                        new Copy("ahead", OLD_MS),
-                        new Copy("b", OLD_MS + 1),
-                        new Copy("c", OLD_MS + 3),
-                        new Copy("late", OLD_MS + 3),
-                        new Copy("d", OLD_MS + 6 * HOUR_MS));
-    }
-
     @ParameterizedTest
-    @ValueSource(longs = {2_000, 24 * HOUR_MS})
-    void beforeTheFifthFormatABacklogWaitsAtAStrayTimestamp(long aheadMs) {
-        format = Formats.FOURTH;
-        List<Copy> written = new ArrayList<>();
-        for (int i = 0; i < 600; i++) {
-            written.add(write(i % 2, "r" + i, OLD_MS + 10L * i + (i == 300 ? aheadMs : 0)));
-        }
-        run(10_000);
-        assertThat(copies()).hasSize(301).isSubsetOf(written);
-        assertThat(ferry.notice()).get().asString().contains("upgraded the remaining nodes");
-
-        format = Formats.FIFTH;
-        run(1_000);
-        assertThat(copies()).isEqualTo(sorted(written));
-        assertThat(ferry.notice()).isEmpty();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"4, 3600000", "5, 3600000", "4, 3000", "5, 3000"})
-    void anOlderJobsMirrorKeepsItsTimeUnaskedUntilItFallsSilent(int runningFormat, long lagMs) {
-        format = runningFormat;
+    @ValueSource(longs = {3_600_000, 3_000})
+    void anOlderJobsMirrorKeepsItsTimeUnaskedUntilItFallsSilent(long lagMs) {
         ferry = olderJobsFerry(new Progress(Map.of(), time.wallMs - lagMs - 1_000, time.wallMs));
         List<Copy> written = new ArrayList<>();
         for (int round = 0; round < 3; round++) {
@@ -365,7 +325,7 @@ class FerryTest {
         write(0, "first", time.wallMs);
         run(1_000);
         for (int i = 0; i < 1_000; i++, time.wallMs += 10) {
-            ferry.doWork(declared, format, time.wallMs, time.wallMs + HOUR_MS);
+            ferry.doWork(declared, time.wallMs, time.wallMs + HOUR_MS);
         }
         run(3_000);
         Copy later = write(1, "later", time.wallMs);
@@ -377,7 +337,7 @@ class FerryTest {
     void aBrokerThatIsSecondsAheadMakesNoRecordLate() {
         for (int i = 0; i < 100; i++, time.wallMs += 10) {
             ferry.onOwnClock(time.wallMs);
-            ferry.doWork(declared, format, time.wallMs, time.wallMs + 4_000);
+            ferry.doWork(declared, time.wallMs, time.wallMs + 4_000);
         }
         assertThat(laneMs()).isBetween(time.wallMs - 500, time.wallMs - 251);
     }
@@ -471,7 +431,7 @@ class FerryTest {
         declare(HOUR_MS);
         List<Copy> written = mirror(HOUR_MS, 3_000, this::run);
         written.addAll(mirror(HOUR_MS, 8_000, forMs -> time.wallMs += forMs));
-        ferry.doWork(declared, format, time.wallMs, time.wallMs);
+        ferry.doWork(declared, time.wallMs, time.wallMs);
         log.cutOff();
         run(200);
         log.heal();
@@ -660,7 +620,7 @@ class FerryTest {
         run(3_000);
         List<Copy> written = new ArrayList<>();
         for (int i = 0; i < 50; i++) {
-            ferry.doWork(declared, format, time.wallMs, time.wallMs);
+            ferry.doWork(declared, time.wallMs, time.wallMs);
             written.add(write(1, "slow", time.wallMs - 1_000));
             run(10);
         }
@@ -751,7 +711,7 @@ class FerryTest {
 
     private void run(long forMs) {
         for (long untilMs = time.wallMs + forMs; time.wallMs < untilMs; time.wallMs += 10) {
-            ferry.doWork(declared, format, time.wallMs, time.wallMs);
+            ferry.doWork(declared, time.wallMs, time.wallMs);
         }
     }
 

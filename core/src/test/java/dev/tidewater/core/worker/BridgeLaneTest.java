@@ -64,7 +64,6 @@ class BridgeLaneTest {
     private StateBackend state = new WorkerRig.HeapState();
     private BridgeTime declared = Bridging.UNDECLARED.time();
     private List<JobVersion> upgrades = List.of();
-    private int raisedTo = Formats.NEWEST;
     private Layout layout;
     private Worker worker;
 
@@ -136,26 +135,6 @@ class BridgeLaneTest {
         leader.messages.add(new CoordinatorMessage.AgreedTime(stampMs, null));
         run();
         assertThat(origins()).hasSize(20).allMatch(origin -> origin.timeMs() == stampMs);
-    }
-
-    /// Its copies since then may lie behind the fence of a successor that it has yet to hear of.
-    @Test
-    void atTheFifthFormatItGoesBackToItsRecordedProgress() {
-        raisedTo = Formats.FOURTH;
-        start(Formats.THIRD);
-        worker.doWork(); // It records its progress just now.
-        log.appender(new Partition("in", 0)).append(TEXT, TEXT);
-        log.appender(new Partition("in", 1)).append(TEXT, TEXT);
-        for (int cycle = 0; cycle < 300 && copies() == 20; cycle++, time.nowMs++, time.wallMs++) {
-            worker.doWork();
-        }
-        assertThat(copies()).isGreaterThan(20);
-        record(new LedgerRecord.FormatRaised(Formats.FIFTH));
-        run();
-        assertThat(origins())
-                .filteredOn(origin -> origin.timing() != null)
-                .extracting(Origin::offset)
-                .containsExactly(10L, 10L);
     }
 
     @Test
@@ -253,7 +232,7 @@ class BridgeLaneTest {
                 leader,
                 time);
         record(new LedgerRecord.Term(1));
-        record(new LedgerRecord.FormatRaised(raisedTo));
+        record(new LedgerRecord.FormatRaised(Formats.NEWEST));
         record(new LedgerRecord.Assign(1, BIN, new Tenure(1, owner, 0), null));
         List.of(later).forEach(this::record);
         leader.messages.add(

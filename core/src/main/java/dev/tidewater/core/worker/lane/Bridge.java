@@ -6,7 +6,6 @@ import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bridge.Ferry;
-import dev.tidewater.core.bridge.FerryFence;
 import dev.tidewater.core.bridge.Missed;
 import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.bridge.SizeLimit;
@@ -60,7 +59,6 @@ final class Bridge implements AutoCloseable {
     private @Nullable AckBarrier clockAsked;
     private long savedMs;
     private boolean isHeldUp;
-    private boolean isFenceDue;
 
     Bridge(
             WriterContext context,
@@ -103,10 +101,6 @@ final class Bridge implements AutoCloseable {
     }
 
     private boolean run(Holding holding, long nowMs) {
-        if (isFenceDue != FerryFence.isDue(context.layout().spec(), ledger.format())) {
-            isFenceDue = true;
-            close(); // Its latest copies may lie behind a successor's fence.
-        }
         if (ferry == null) {
             ferry = new Ferry(
                     context.log(),
@@ -134,9 +128,7 @@ final class Bridge implements AutoCloseable {
         }
         isHeldUp = declared == null || gap != null || outlet.isFull() || !learnsClock();
         try {
-            taken = declared == null || isHeldUp
-                    ? 0
-                    : ferry.doWork(declared, ledger.format(), nowMs, context.presentMs());
+            taken = declared == null || isHeldUp ? 0 : ferry.doWork(declared, nowMs, context.presentMs());
         } catch (LogGapException e) {
             gap = e.getMessage();
         }
@@ -244,10 +236,10 @@ final class Bridge implements AutoCloseable {
     }
 
     /// The ferry dates records by the brokers' clock, which only an append shows. Returns whether it is known, and
-    /// borne out if the job's format has the leader tell the time.
+    /// borne out by the leader's time.
     private boolean learnsClock() {
         if (context.log().knowsClock()) {
-            return ledger.format() < Formats.FIFTH || context.time().isKnown();
+            return context.time().isKnown();
         }
         if (clockAsked == null || clockAsked.hasPassed()) {
             record(Progress.NONE);
