@@ -1,6 +1,5 @@
 package dev.tidewater.core.ledger;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tidewater.api.guard.Failure;
 import dev.tidewater.api.guard.Hang;
 import dev.tidewater.api.guard.InputId;
@@ -33,21 +32,10 @@ public record HungCall(
     /// @param arrival its offset if it is an event of this lane, even one that has waited, and otherwise 0
     public record Name(long offset, String what, String key, long arrival) {}
 
-    /// The stored form of a [Hang]. In a rolling upgrade older releases read it too. They need the two constant fields,
-    /// and with those 0.4.0 takes it for no proof against its input.
+    /// The stored form of a [Hang].
     public record Symptom(String why, String stack) {
         public static Symptom of(Hang hang) {
             return new Symptom(hang.why(), hang.stack());
-        }
-
-        @JsonProperty("method")
-        String method() {
-            return "";
-        }
-
-        @JsonProperty("isCrowded")
-        boolean isCrowded() {
-            return true;
         }
     }
 

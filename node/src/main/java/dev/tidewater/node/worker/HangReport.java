@@ -18,7 +18,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,22 +39,16 @@ final class HangReport {
         this.restart = restart;
     }
 
-    /// Returns true, since the process is replaced even if the call has just ended or its record may not be written.
+    /// Returns true, since the process is replaced even if the call has just ended .
     boolean begin(Hang hang, Worker worker) {
         try {
-            var _ = worker.report(hang, this::note);
+            var _ = worker.report(hang, (ledger, record) -> unwritten.add(new Entry(ledger, record)));
         } finally {
             if (!hasBegun.getAndSet(true)) {
                 Thread.ofPlatform().name("restart").start(() -> finish(hang));
             }
         }
         return true;
-    }
-
-    private void note(@Nullable Partition ledger, LedgerRecord.Hung record) {
-        if (ledger != null) {
-            unwritten.add(new Entry(ledger, record));
-        }
     }
 
     private void log(Hang first, List<HungCall.Name> inputs) {

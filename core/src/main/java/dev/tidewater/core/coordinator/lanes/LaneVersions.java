@@ -35,8 +35,8 @@ final class LaneVersions {
     boolean onReport(WorkerMessage.Upgraded report) {
         LaneId lane = report.lane();
         List<JobVersion> versions = report.versions();
-        Long writer = report.writer();
-        if (writer != null && lanes.stream().noneMatch(each -> each.id().equals(lane) && isHeldBy(each, writer))) {
+        long writer = report.writer();
+        if (lanes.stream().noneMatch(each -> each.id().equals(lane) && isHeldBy(each, writer))) {
             return false;
         }
         boolean isNews = newestOf(versions).number()

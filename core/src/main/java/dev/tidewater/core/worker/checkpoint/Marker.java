@@ -97,8 +97,8 @@ public final class Marker {
     }
 
     /// Whether the lane has marks. A bridge's counts say nothing about what has been sent.
-    static boolean isMarked(Stage stage, LaneLedger ledger) {
-        return ledger.format() >= LedgerRecord.Marked.FORMAT && stage.kind() != Stage.Kind.BRIDGE && Marks.fit(stage);
+    static boolean isMarked(Stage stage) {
+        return stage.kind() != Stage.Kind.BRIDGE && Marks.fit(stage);
     }
 
     /// Whether the lane has no marks, but records them all the same for [LaneLedger#counts].
@@ -110,7 +110,7 @@ public final class Marker {
 
     /// Has a mark follow a checkpoint's capture, so that it is usually in the ledger first.
     void onCaptured(List<Holding> holdings) {
-        isUrgent |= isMarked(stage, ledger) && holdings.stream().anyMatch(this::isFollowed);
+        isUrgent |= isMarked(stage) && holdings.stream().anyMatch(this::isFollowed);
     }
 
     private boolean owesFinalCounts(long nowMs) {
@@ -126,7 +126,7 @@ public final class Marker {
         switch (phase) {
             case Resting(long untilMs)
             when nowMs >= untilMs || isUrgent ->
-                phase = (isMarked(stage, ledger) || isOnlyCounted()) && (isUrgent || isWorthwhile(nowMs))
+                phase = (isMarked(stage) || isOnlyCounted()) && (isUrgent || isWorthwhile(nowMs))
                         ? locate(nowMs)
                         : rest(nowMs);
             case Locating(var sinkEnds)

@@ -10,7 +10,6 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Writer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /// A writer's [AgreedClock], and what passes between the writer and the leader about the time.
@@ -82,12 +81,11 @@ public final class WriterTime {
     }
 
     /// Sends a reading if one is due. Standbys get it too, so that a new leader can outvote a broker from the start.
-    ///
-    /// @param isUnderstood whether the job's format has readings
-    public void report(Link link, long nowMs, BooleanSupplier isUnderstood) {
+    /// Only a writer with a lane has a vote.
+    public void report(Link link, long nowMs, boolean hasLane) {
         long intervalMs = told == null ? FIRST_READINGS_INTERVAL_MS : READING_INTERVAL_MS;
         if (!doubts.isEmpty() || nowMs - sentMs >= intervalMs) {
-            if (isUnderstood.getAsBoolean()) {
+            if (hasLane) {
                 link.sendToAll(new WorkerMessage.ClockReading(
                         writer, own.wallMs(), agreed.peersMs(0), hasSeenStepBack, List.copyOf(doubts)));
             }

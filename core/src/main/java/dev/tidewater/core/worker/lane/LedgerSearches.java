@@ -4,7 +4,6 @@ import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Searches;
 import dev.tidewater.core.log.Offsets;
-import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.worker.context.ControlAppender;
 
 /// Shares a lane's searches through its ledger.
@@ -16,8 +15,6 @@ record LedgerSearches(LaneLedger ledger, ControlAppender controls) implements Se
 
     @Override
     public void tell(int rollback, Offsets stretch) {
-        if (ledger.format() >= Formats.SIXTH) {
-            controls.record(new LedgerRecord.Searched(rollback, stretch));
-        }
+        controls.record(new LedgerRecord.Searched(rollback, stretch));
     }
 }

@@ -5,7 +5,6 @@ import dev.tidewater.core.ledger.HungCall;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.StuckInput;
-import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.worker.context.ControlAppender;
 import dev.tidewater.core.worker.context.WriterContext;
 import java.util.HashSet;
@@ -53,7 +52,7 @@ final class Findings {
     }
 
     private void append(LedgerRecord record) {
-        if (ledger.format() >= Formats.FIFTH && unread.add(record)) {
+        if (unread.add(record)) {
             controls.record(record);
         }
     }

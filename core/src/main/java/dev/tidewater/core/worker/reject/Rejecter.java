@@ -307,9 +307,6 @@ public final class Rejecter implements AutoCloseable {
         if (ownership == null || ownership.isStopped()) {
             return "only its bin's owner can reject it";
         }
-        if (ledger.format() < LedgerRecord.Rejected.FORMAT) {
-            return "some nodes run a release that could not read the decision; upgrade them";
-        }
         if (context.clock().nowMs() - proposedMs
                 < (ledger.rejections().kept().size() - UNPACED_DECISIONS) / DECISIONS_PER_MS_OF_WAIT) {
             return "so many inputs have been rejected since the last checkpoints that it has to wait its turn";

@@ -3,7 +3,6 @@ package dev.tidewater.core.worker.report;
 import dev.tidewater.core.message.ForwardedPlace;
 import dev.tidewater.core.message.Link;
 import dev.tidewater.core.message.WorkerMessage.Forwarded;
-import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.worker.lane.LaneWorker;
 import dev.tidewater.core.worker.output.AckBarrier;
 import java.util.List;
@@ -30,7 +29,7 @@ final class PlaceReporter {
     }
 
     void report(long nowMs) {
-        if (sent == null && nowMs - takenMs >= INTERVAL_MS && lane.format() >= Formats.SIXTH) {
+        if (sent == null && nowMs - takenMs >= INTERVAL_MS) {
             takenMs = nowMs;
             pending = lane.forwarders().stream()
                     .map(cursor -> new Forwarded(

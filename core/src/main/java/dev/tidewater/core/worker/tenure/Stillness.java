@@ -64,7 +64,7 @@ final class Stillness {
         if (sinkEnds == null
                 && nowMs - lookedMs >= MARKS_PER_LOOK * context.settings().markMs()) {
             lookedMs = nowMs;
-            if (ledger.format() >= LedgerRecord.Still.FORMAT && unsettled().anyMatch(this::isStill)) {
+            if (unsettled().anyMatch(this::isStill)) {
                 sinkEnds = context.log().endOffsets(sinks);
             }
         }

@@ -18,7 +18,6 @@ import dev.tidewater.api.Params;
 import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.Windows;
-import dev.tidewater.api.guard.Hang;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LaneLedger;
@@ -46,7 +45,6 @@ import dev.tidewater.core.worker.WorkerRig;
 import dev.tidewater.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -463,32 +461,6 @@ class RejecterTest {
         }
         rig.work();
         assertThat(rig.decisions()).hasSize(300);
-    }
-
-    @Test
-    void nothingIsDecidedUntilEveryNodeCanReadIt() {
-        job.error = new NoClassDefFoundError("Rare");
-        rig = new WorkerRig(job, Formats.FIRST);
-        own(rig);
-        send(rig, "!");
-        assertWaits("upgrade them");
-        rig.record(new LedgerRecord.FormatRaised(Formats.NEWEST));
-        rig.work();
-        assertThat(rig.values("spelling.rejects")).containsExactly("!");
-    }
-
-    @Test
-    void aHangReplacesItsProcessEvenWhileItsRecordMayNotBeWritten() {
-        rig = new WorkerRig(job, Formats.FIRST);
-        List<Boolean> mayBeWritten = new ArrayList<>();
-        Hang hang = new Hang("it waited", "");
-        job.onCall = () -> rig.worker.report(hang, (ledger, _) -> mayBeWritten.add(ledger != null));
-        own(rig);
-        send(rig, "a");
-        rig.record(new LedgerRecord.FormatRaised(Formats.NEWEST));
-        send(rig, "b");
-
-        assertThat(mayBeWritten).containsExactly(false, true);
     }
 
     @Test

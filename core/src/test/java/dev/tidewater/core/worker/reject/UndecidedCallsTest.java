@@ -13,13 +13,11 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.Params;
 import dev.tidewater.api.State;
-import dev.tidewater.api.guard.Hang;
 import dev.tidewater.api.guard.Limits;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.BinSet;
-import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.worker.WorkerRig;
 import dev.tidewater.testing.KnownBug;
 import java.time.Duration;
@@ -53,20 +51,6 @@ class UndecidedCallsTest {
         rig.pass(1_000);
 
         assertThat(job.calls).as("the standby's calls").isEmpty();
-    }
-
-    @Test
-    @KnownBug(id = "loops-1", failsWith = "the hangs that a ledger of the second format is told of")
-    void aHangIsRecordedWhileANodeStillRunsTheSecondRelease() {
-        rig = new WorkerRig(job, Formats.SECOND);
-        List<Boolean> isRecorded = new ArrayList<>();
-        job.onCall = () -> rig.worker.report(new Hang("it waited", ""), (ledger, _) -> isRecorded.add(ledger != null));
-        rig.assign(1, SELF, Tenure.AT_ONCE);
-        send("hangs");
-
-        assertThat(isRecorded)
-                .as("the hangs that a ledger of the second format is told of")
-                .containsExactly(true);
     }
 
     private void follow() {
