@@ -4,7 +4,6 @@ import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.retention.StoreHealth;
 import dev.tidewater.core.ledger.Checkpoint;
-import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
@@ -23,7 +22,7 @@ final class Recaller {
 
     void review(Lane lane) {
         StoreHealth store = context.store();
-        if (store.isDamaged(lane.id()) && lane.isSettled() && lane.ledger().format() >= LedgerRecord.Recalled.FORMAT) {
+        if (store.isDamaged(lane.id()) && lane.isSettled()) {
             olderIn(lane.id()).forEach((older, bins) -> lane.recall(bins, older, id -> store.isDamaged(lane.id(), id)));
         }
     }

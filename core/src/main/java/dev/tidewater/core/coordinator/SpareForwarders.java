@@ -10,7 +10,6 @@ import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.message.ForwardedPlace;
 import dev.tidewater.core.message.WorkerMessage.Forwarded;
-import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.SourceOrder;
@@ -143,7 +142,6 @@ final class SpareForwarders {
         boolean mayHaveSpare() {
             return lane.isOpen()
                     && lane.hold() == Lane.Hold.NONE
-                    && lane.ledger().format() >= Formats.SIXTH
                     && !lane.ledger().awaitsTakeover();
         }
 

@@ -99,24 +99,6 @@ public final class Logbook {
             return new LanePage(lane, acceptances, sightings, ledger, footing, holders, other);
         }
 
-        /// Adds the landmarks that lie beyond all of its own in their partitions, unless an acceptance came between.
-        public LanePage withLaterSightingsOf(Page other) {
-            Stream<Sighting> later = other.sightings().stream()
-                    .filter(theirs -> other.acceptances() == acceptances
-                            && sightings.stream()
-                                    .noneMatch(own -> own.partition().equals(theirs.partition())
-                                            && own.landmark().offset()
-                                                    >= theirs.landmark().offset()));
-            return new LanePage(
-                    lane,
-                    acceptances,
-                    Stream.concat(sightings.stream(), later).toList(),
-                    ledger,
-                    footing,
-                    holders,
-                    edition);
-        }
-
         private static String nameOf(LaneId lane) {
             return "lane-" + lane.stage() + "-" + lane.index();
         }

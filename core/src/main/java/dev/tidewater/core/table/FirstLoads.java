@@ -8,14 +8,10 @@ import org.jspecify.annotations.Nullable;
 public final class FirstLoads {
     private volatile @Nullable Map<String, FirstLoad> stored;
     private volatile Map<String, FirstLoad> made = Map.of();
-    private volatile boolean canBeStored = true;
     private volatile boolean hasHadLog;
 
     /// Hears what the store holds.
-    ///
-    /// @param isPossible false while some node could not read them in the store
-    public void onStored(Map<String, FirstLoad> durable, boolean isPossible) {
-        canBeStored = isPossible;
+    public void onStored(Map<String, FirstLoad> durable) {
         stored = durable;
     }
 
@@ -44,6 +40,6 @@ public final class FirstLoads {
     boolean submit(Map<String, FirstLoad> loads) {
         made = loads;
         Map<String, FirstLoad> durable = stored;
-        return !canBeStored || (durable != null && durable.entrySet().containsAll(loads.entrySet()));
+        return durable != null && durable.entrySet().containsAll(loads.entrySet());
     }
 }

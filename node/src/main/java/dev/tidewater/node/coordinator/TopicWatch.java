@@ -1,7 +1,6 @@
 package dev.tidewater.node.coordinator;
 
 import dev.tidewater.core.coordinator.Coordinator;
-import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.kafka.SinkLabels;
 import dev.tidewater.kafka.TopicIdentity;
@@ -68,10 +67,9 @@ final class TopicWatch implements Runnable {
 
     private void checkAll() {
         try {
-            int format = loop.view(Coordinator::round).format();
             List<String> problems = Stream.concat(
-                            format >= Formats.FIFTH ? raiseBridgeLimits() : Stream.empty(),
-                            cluster.layout().topics().stream().flatMap(topic -> check(topic, format)))
+                            raiseBridgeLimits(),
+                            cluster.layout().topics().stream().flatMap(this::check))
                     .distinct()
                     .toList();
             Map<String, Long> timesMs = Map.copyOf(compactedToMs);
@@ -99,8 +97,7 @@ final class TopicWatch implements Runnable {
         }
     }
 
-    /// Before the fifth format, a leader of an earlier release may come, which would leave the sinks to grow.
-    private Stream<String> check(Topic topic, int format) {
+    private Stream<String> check(Topic topic) {
         TopicState state;
         try {
             // Writers report this too, but a halted lane has none.
@@ -117,17 +114,17 @@ final class TopicWatch implements Runnable {
                         ? Stream.empty()
                         : Stream.of("the settings of topic %s have been changed: %s"
                                 .formatted(topic.name(), String.join("; ", state.faults()))),
-                format >= Formats.FIFTH && topic.use() == Topic.Use.SINK ? protect(state, format) : Stream.empty());
+                topic.use() == Topic.Use.SINK ? protect(state) : Stream.empty());
     }
 
     /// Keeps Kafka from removing output that a takeover or a restore point needs.
-    private Stream<String> protect(TopicState sink, int format) {
+    private Stream<String> protect(TopicState sink) {
         String name = sink.topic().name();
         label(name);
         if (sink.topic().isCompactedSink()) {
             return delayCompaction(name, sink.compactionLag());
         }
-        return takeOver(sink, format);
+        return takeOver(sink);
     }
 
     /// The job may be from an earlier release, or its creator may have lacked the permission.
@@ -164,10 +161,10 @@ final class TopicWatch implements Runnable {
         }
     }
 
-    private Stream<String> takeOver(TopicState state, int format) {
+    private Stream<String> takeOver(TopicState state) {
         String sink = state.topic().name();
         try {
-            new SinkRetention(topics, stored, cluster.job(), format >= Formats.SIXTH).heed(state);
+            new SinkRetention(topics, stored, cluster.job()).heed(state);
             return Stream.empty();
         } catch (IOException e) {
             LOG.warn("The leader takes over the trimming of {} once the store answers: {}", sink, e.toString());

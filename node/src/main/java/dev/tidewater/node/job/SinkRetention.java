@@ -13,9 +13,7 @@ import org.slf4j.LoggerFactory;
 ///
 /// A sink that has been taken over shows -1, so setting it back to that would go unseen. Once an operator has changed
 /// its retention, it is therefore *marked* with an endless one.
-///
-/// @param mayMark false while a leader of 0.5.0 may come, which would adopt the mark
-public record SinkRetention(Topics topics, StoredAmendments stored, JobRecord job, boolean mayMark) {
+public record SinkRetention(Topics topics, StoredAmendments stored, JobRecord job) {
     private static final Logger LOG = LoggerFactory.getLogger(SinkRetention.class);
 
     public void heed(TopicState state) throws IOException {
@@ -34,7 +32,7 @@ public record SinkRetention(Topics topics, StoredAmendments stored, JobRecord jo
     private void takeOver(String sink, Duration retention, boolean isOwn, boolean wasMarked) throws IOException {
         Long recordedMs =
                 job.amend(topics, UnaryOperator.identity()).sinkRetentionsMs().get(sink);
-        boolean marks = mayMark && (wasMarked || (isOwn && recordedMs != null && recordedMs != retention.toMillis()));
+        boolean marks = wasMarked || (isOwn && recordedMs != null && recordedMs != retention.toMillis());
         UnaryOperator<JobRecord> adoption =
                 newest -> isOwn || newest.sinkRetentionsMs().getOrDefault(sink, -1L) < retention.toMillis()
                         ? newest.withSinkRetention(sink, retention)

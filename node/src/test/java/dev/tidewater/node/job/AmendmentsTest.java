@@ -124,7 +124,7 @@ class AmendmentsTest {
             Topic sink = new Topic("out", 1, Topic.Use.SINK);
             new TopicSetup(kafka).create(List.of(sink), Durability.REPLICATED);
             SinkRetention leader = new SinkRetention(
-                    kafka, new StoredAmendments(store), withStore("s").propose(kafka), true);
+                    kafka, new StoredAmendments(store), withStore("s").propose(kafka));
 
             assertThat(retentionAfter("5000", admin, leader)).isEqualTo(Duration.ofSeconds(5));
             assertThat(retentionAfter(null, admin, leader)).isEqualTo(Duration.ofDays(7));

@@ -8,7 +8,6 @@ import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.HungCall;
 import dev.tidewater.core.ledger.StuckInput;
 import dev.tidewater.core.ledger.StuckInput.Phase;
-import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import java.time.Duration;
@@ -46,25 +45,14 @@ public final class ParkedBins {
         return all().map(Found::view).toList();
     }
 
-    /// Before the fifth format no owner can say that it has got through an input, but its checkpoint shows that.
     private Stream<Found> all() {
         return lanes.stream()
                 .filter(lane -> !lane.ledger().stuck().isEmpty())
                 .flatMap(lane -> lane.ledger()
                         .stuck()
                         .open()
-                        .filter(input -> takesOrders(lane)
-                                || input.id().timeMs()
-                                        >= lane.ledger()
-                                                .status(input.bin())
-                                                .current()
-                                                .timeMs())
                         .map(input -> new Found(lane, input, StuckView.of(layout, lane.id(), input))))
                 .sorted(Comparator.comparingLong(found -> found.view().timeMs()));
-    }
-
-    private static boolean takesOrders(Lane lane) {
-        return lane.ledger().format() >= Formats.FIFTH;
     }
 
     /// Has parked inputs rejected, and answers with those.
@@ -134,11 +122,7 @@ public final class ParkedBins {
             throw new RefusedException(
                     RefusedException.Kind.NOT_LEADER, "the ledgers have not been read yet; try again shortly");
         }
-        List<Found> chosen = ids.stream().distinct().map(this::find).toList();
-        if (!chosen.stream().map(Found::lane).allMatch(ParkedBins::takesOrders)) {
-            throw invalid("some nodes run a release that could not read this order; upgrade them first");
-        }
-        return chosen;
+        return ids.stream().distinct().map(this::find).toList();
     }
 
     private Found find(String id) {
@@ -170,8 +154,7 @@ public final class ParkedBins {
             for (Found found : all().toList()) {
                 if (found.input().phase() == Phase.PARKED
                         && !Hang.mayBeHeldUp(found.input().call().hang().why())
-                        && found.lane().isSettled()
-                        && takesOrders(found.lane())) {
+                        && found.lane().isSettled()) {
                     found.lane().skip(found.input().id(), false);
                 }
             }

@@ -4,7 +4,6 @@ import dev.tidewater.core.coordinator.cluster.ClusterLedger;
 import dev.tidewater.core.coordinator.cluster.ClusterRecord;
 import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.logbook.Logbook;
-import dev.tidewater.core.model.Formats;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -40,11 +39,9 @@ final class AcceptanceCopies {
         }
     }
 
-    /// Gives the ledger one, unless some node could not read it yet.
+    /// Gives the ledger one.
     void record(Logbook.Accepted accepted) {
-        if (ledger.state().format() >= Formats.FOURTH) {
-            ledger.decide(new ClusterRecord.LossesAccepted(accepted));
-        }
+        ledger.decide(new ClusterRecord.LossesAccepted(accepted));
     }
 
     /// Whether the ledger shows all that it has been given.

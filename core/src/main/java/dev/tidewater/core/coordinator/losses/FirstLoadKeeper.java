@@ -3,7 +3,6 @@ package dev.tidewater.core.coordinator.losses;
 import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.Logbook;
-import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.table.FirstLoad;
 import dev.tidewater.core.table.FirstLoads;
 import java.util.List;
@@ -36,15 +35,14 @@ final class FirstLoadKeeper {
             logbook.add(writing.entry());
             writing = null;
         }
-        boolean isPossible = context.ledger().state().format() >= Formats.SIXTH;
         Map<String, FirstLoad> all = new TreeMap<>(inherited);
         all.putAll(logbook.firstLoads());
         if (all.isEmpty() && !loads.hasHadLog() && hasSeenTableLog(logbook)) {
             loads.onLogSeen();
         }
-        loads.onStored(Map.copyOf(all), isPossible);
+        loads.onStored(Map.copyOf(all));
         all.putAll(loads.made());
-        if (writing == null && isPossible && lookout.holdsStore() && !all.equals(logbook.firstLoads())) {
+        if (writing == null && lookout.holdsStore() && !all.equals(logbook.firstLoads())) {
             Logbook.Loaded entry =
                     new Logbook.Loaded(context.ledger().state().leader().term(), all);
             writing = new Writing(entry, context.logbook().write(entry));

@@ -10,13 +10,11 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Pages;
-import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,24 +24,12 @@ import org.jspecify.annotations.Nullable;
 ///
 /// A leader may have been deposed without knowing it, so each page is a new file. It deletes only pages that it has
 /// read or written, whose landmarks it has therefore checked or kept.
-///
-/// Before format 6 each lane has one file, so it reads that first and keeps any later landmarks in it. It writes
-/// that file in every round, since a deposed leader may have overwritten it.
 final class LogbookPages {
-    /// A page that cannot be read within this time is replaced all the same, since it may be damaged.
-    private static final long READ_PATIENCE_MS = 1_000;
-
-    private sealed interface Step {}
-
-    private record Reading(
-            Logbook.LanePage page, CompletableFuture<Optional<Logbook.Entry>> stored, long giveUpMs, Runnable then)
-            implements Step {}
-
-    private record Writing(Logbook.Page page, CompletableFuture<?> written, Runnable then) implements Step {}
+    private record Writing(Logbook.Page page, CompletableFuture<?> written, Runnable then) {}
 
     private final CoordinatorContext context;
     private final Logbook logbook;
-    private final Map<String, Step> writing = new LinkedHashMap<>();
+    private final Map<String, Writing> writing = new LinkedHashMap<>();
     private final List<CompletableFuture<?>> deleting = new ArrayList<>();
     private final long term;
 
@@ -65,7 +51,7 @@ final class LogbookPages {
                         footing,
                         lane.holders().stream().map(Member::id).toList(),
                         null),
-                hasOneFile(),
+                false,
                 () -> context.logbookCheckpoints().onDurable(id, footing));
         if (isTaken) {
             context.logbookCheckpoints().onWriting(id, footing);
@@ -80,12 +66,8 @@ final class LogbookPages {
                         logbook.acceptances(),
                         withLedger(held, context.layout().clusterLedger(), ledger.landmark()),
                         ledger.state().upgrades()),
-                isRoundNew && (hasOneFile() || !ledger.state().upgrades().isEmpty()),
+                isRoundNew && !ledger.state().upgrades().isEmpty(),
                 () -> {});
-    }
-
-    private boolean hasOneFile() {
-        return context.ledger().state().format() < Formats.SIXTH;
     }
 
     private static List<Sighting> withLedger(List<Sighting> held, Partition ledger, @Nullable Landmark read) {
@@ -102,10 +84,8 @@ final class LogbookPages {
         Logbook.Page newest = logbook.pages().newest(content.subject());
         if (!evenIfSame && newest != null && newest.as(null).equals(content)) {
             writing.put(content.subject(), new Writing(newest, CompletableFuture.allOf(), then));
-        } else if (hasOneFile() && content instanceof Logbook.LanePage own) {
-            writing.put(own.subject(), read(own, then));
         } else {
-            Logbook.Page page = hasOneFile() ? content : content.as(nextEdition(content.subject()));
+            Logbook.Page page = content.as(nextEdition(content.subject()));
             writing.put(content.subject(), new Writing(page, context.logbook().write(page), () -> {
                 deleteBefore(page);
                 then.run();
@@ -136,39 +116,14 @@ final class LogbookPages {
 
     void advance() {
         deleting.removeIf(CompletableFuture::isDone);
-        writing.replaceAll((_, step) -> step instanceof Reading reading ? replace(reading) : step);
         writing.values().removeIf(step -> {
-            if (step instanceof Writing(var page, var written, var then) && written.isDone()) {
-                logbook.add(page);
-                then.run();
+            if (step.written().isDone()) {
+                logbook.add(step.page());
+                step.then().run();
                 return true;
             }
             return false;
         });
-    }
-
-    private Reading read(Logbook.LanePage own, Runnable then) {
-        return new Reading(
-                own, context.logbook().read(own.name()), context.clock().nowMs() + READ_PATIENCE_MS, then);
-    }
-
-    private Step replace(Reading reading) {
-        long lateMs = context.clock().nowMs() - reading.giveUpMs();
-        if (lateMs > READ_PATIENCE_MS) { // This leader was paused, so what it has read may be out of date.
-            reading.stored().cancel(false);
-            return read(reading.page(), reading.then());
-        }
-        if (lateMs >= 0) {
-            reading.stored().complete(Optional.empty());
-        }
-        if (!reading.stored().isDone()) {
-            return reading;
-        }
-        Logbook.LanePage own = reading.page();
-        Logbook.Page both = reading.stored().join().orElse(null) instanceof Logbook.Page other
-                ? own.withLaterSightingsOf(other)
-                : own;
-        return new Writing(own, context.logbook().write(both), reading.then());
     }
 
     boolean isIdle() {
@@ -176,12 +131,7 @@ final class LogbookPages {
     }
 
     void close() {
-        for (Step step : writing.values()) {
-            switch (step) {
-                case Reading each -> each.stored().cancel(false);
-                case Writing each -> each.written().cancel(false);
-            }
-        }
+        writing.values().forEach(each -> each.written().cancel(false));
         deleting.forEach(each -> each.cancel(false));
     }
 }

@@ -19,7 +19,6 @@ import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.message.CoordinatorMessage.LossNotice;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
-import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
@@ -254,7 +253,7 @@ public final class Losses {
     /// deterministic, and that can be mended. They are therefore recorded only on an operator's word, and never
     /// along with another loss.
     private List<Sighting> divergences() {
-        if (!ready().logbook().open().isEmpty() || context.ledger().state().format() < Formats.FOURTH) {
+        if (!ready().logbook().open().isEmpty()) {
             return List.of();
         }
         return lanes.stream()
@@ -359,10 +358,6 @@ public final class Losses {
             demandFirstLook();
             throw new RefusedException(RefusedException.Kind.INVALID, "there is no loss to accept");
         }
-        if (context.ledger().state().format() < Formats.FOURTH) {
-            throw new RefusedException(
-                    RefusedException.Kind.INVALID, "first upgrade every node, since older ones could not go on");
-        }
         if (command != null && !command.acceptance().recovery().equals(recovery)) {
             throw new RefusedException(RefusedException.Kind.INVALID, "the losses are being accepted in another way");
         }
@@ -430,10 +425,7 @@ public final class Losses {
                                 Stream.ofNullable(lookout.lineage().counts()).flatMap(List::stream),
                                 OutputCounts.finalOf(context.layout(), lanes, lookout.logbook()))
                         .toList());
-        return recordStop(new Logbook.Stopped(
-                requireNonNull(run.pause()).wallMs(),
-                run,
-                context.ledger().state().format() >= Formats.SIXTH ? estate : null));
+        return recordStop(new Logbook.Stopped(requireNonNull(run.pause()).wallMs(), run, estate));
     }
 
     /// Has the store note that a resize has an incarnation, and returns whether that is durable.
@@ -441,8 +433,7 @@ public final class Losses {
         if (lookout == null) {
             return false;
         }
-        if (lookout.logbook().lastIncarnation() < incarnation
-                && context.ledger().state().format() >= Formats.SIXTH) {
+        if (lookout.logbook().lastIncarnation() < incarnation) {
             Logbook.Numbered entry = new Logbook.Numbered(incarnation);
             lookout.logbook().add(entry);
             numberWritten = context.logbook().write(entry);

@@ -6,7 +6,6 @@ import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.logbook.OutputCount;
-import dev.tidewater.core.model.Formats;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -47,7 +46,7 @@ final class Replacements {
             }
         } else if (!tasks.isEmpty()) {
             audit = written.isDone() ? begin(tasks.remove()) : null;
-        } else if (nowMs >= restUntilMs && context.ledger().state().format() >= Formats.SIXTH) {
+        } else if (nowMs >= restUntilMs) {
             roundBeganMs = nowMs;
             restUntilMs = nowMs + LEAST_REST_MS;
             logbook.accepted().stream().flatMap(this::tasksOf).forEach(tasks::add);

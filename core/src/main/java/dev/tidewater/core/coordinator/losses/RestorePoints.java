@@ -19,7 +19,6 @@ import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.logbook.Seal;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Clock;
-import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.LaneLogs;
 import dev.tidewater.core.model.Layout;
@@ -186,8 +185,7 @@ final class RestorePoints {
         makeRoom();
         try {
             phase = switch (phase) {
-                case Resting _
-                when context.ledger().state().format() >= Formats.FIFTH && rounds.isDue(clock.nowMs()) -> beginRound();
+                case Resting _ when rounds.isDue(clock.nowMs()) -> beginRound();
                 case Asking(var sealing, var footings, var decided)
                 when sealing.advance() -> seal(sealing, footings, decided);
                 case Hearing(var entry, long sinceMs)

@@ -17,7 +17,6 @@ import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.model.Channel;
-import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.SetBack;
@@ -193,8 +192,7 @@ final class Resumption {
 
     /// A ledger that has gone back may have lost decisions, which the replay then has to make again.
     private @Nullable StandingOutput standing(Lane lane, Footing present, List<Partition> sinks) {
-        return lane.ledger().format() < Formats.SIXTH
-                        || mayAbandon(damage.layout().stage(lane.id().stage()))
+        return mayAbandon(damage.layout().stage(lane.id().stage()))
                         || damage.hasGoneBack(damage.layout().ledger(lane.id()))
                 ? null
                 : StandingOutput.of(
@@ -259,9 +257,7 @@ final class Resumption {
                             .orElse(null)
                     : null;
         }
-        Rollback.Ceiling last = lane.ledger().format() >= Formats.SIXTH
-                ? present.before(number).rewinds().lastCeiling()
-                : null;
+        Rollback.Ceiling last = present.before(number).rewinds().lastCeiling();
         Rollback.Ceiling kept = last != null && (damage.hasGoneBack(input) || damage.followsUnknown())
                 ? last.before(damage.survivedTo(input, points, remains))
                 : last;
@@ -276,11 +272,9 @@ final class Resumption {
                         presentMs + Log.SKEW_MS, Math.min(last.beforeOffset(), remains.end(input)), kept, null);
     }
 
-    /// Null unless time is set back, and every node can go by it.
+    /// Null unless time is set back.
     private SetBack.@Nullable Reach reach() {
-        return starts.stream().allMatch(start -> start.lane().ledger().format() >= Formats.SIXTH)
-                ? LeapTrace.find(damage, remains).map(LeapTrace::reach).orElse(null)
-                : null;
+        return LeapTrace.find(damage, remains).map(LeapTrace::reach).orElse(null);
     }
 
     /// Whether the ledgers' cuts and marks still say what has been sent, except those of bins that have diverged.

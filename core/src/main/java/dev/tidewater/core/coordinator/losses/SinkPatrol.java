@@ -72,9 +72,6 @@ final class SinkPatrol {
 
     /// The partitions take turns. One that does not answer keeps its stretch, and so holds up no other.
     void advance(long nowMs) {
-        if (context.ledger().state().format() < Formats.SIXTH) {
-            return;
-        }
         if (turns.isDue(nowMs)) {
             uncoverBareOffsets();
             if (passes.isDue(nowMs)) {

@@ -9,7 +9,6 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.logbook.Seal;
 import dev.tidewater.core.model.Channel;
-import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.resize.Takeover;
 import java.util.List;
@@ -86,9 +85,7 @@ record StaleDecisions(Damage damage, List<Seal.Decided> sound, Remains remains) 
                 .forEach(input -> lane.retry(input.id(), input.limitMs()));
     }
 
-    /// A worker of an earlier release would still go by the decisions that it has read before.
     private boolean concern(Lane lane) {
-        return lane.ledger().format() >= Formats.SIXTH
-                && damage.mayChange(damage.layout().stage(lane.id().stage()));
+        return damage.mayChange(damage.layout().stage(lane.id().stage()));
     }
 }

@@ -6,7 +6,6 @@ import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Pages;
-import dev.tidewater.core.model.Formats;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -115,7 +114,7 @@ final class StoreHold {
     /// The claim to the term does for the first round.
     private Phase renew() {
         ClusterLedger ledger = context.ledger();
-        if (holder == Holder.THIS_CLUSTER && ledger.state().format() >= Formats.FIFTH) {
+        if (holder == Holder.THIS_CLUSTER) {
             ledger.decide(new ClusterRecord.StoreHeld());
         }
         holder = Holder.THIS_CLUSTER;

@@ -17,7 +17,6 @@ import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.message.CoordinatorMessage.Roles;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Clock;
-import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -100,7 +99,7 @@ public final class Followers {
             }
         }
         BinSet settled = lane.ledger().all().minus(changingHands(lane, moving));
-        boolean mayAdd = lane.ledger().format() >= Formats.THIRD && clock.nowMs() - evictedMs >= TAKEOVER_MS;
+        boolean mayAdd = clock.nowMs() - evictedMs >= TAKEOVER_MS;
         boolean isHeldBack = false;
         boolean isLacking = false;
         for (Member owner : holders) {

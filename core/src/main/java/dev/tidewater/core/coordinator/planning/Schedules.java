@@ -6,7 +6,6 @@ import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.cluster.RefusedException.Kind;
 import dev.tidewater.core.coordinator.view.ScheduleView;
 import dev.tidewater.core.model.Clock;
-import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.plan.Daily;
 import dev.tidewater.core.plan.Plan;
 import java.util.Comparator;
@@ -35,10 +34,6 @@ public final class Schedules {
     }
 
     public CompletableFuture<List<ScheduleView>> add(Daily daily) {
-        if (ledger.state().format() < Formats.THIRD) {
-            throw new RefusedException(
-                    Kind.INVALID, "schedules need release 0.3.0 on every node; finish the upgrade, and try again");
-        }
         if (ledger.state().schedules().size() >= MOST) {
             throw new RefusedException(Kind.INVALID, "there are " + MOST + " schedules already; remove one first");
         }

@@ -135,9 +135,7 @@ public final class Resizes {
         String job = layout.graph().name();
         int first = TopicNames.freeIncarnation(job, Math.max(last.incarnation(), losses.lastIncarnation()), taken);
         int spares = 0;
-        while (spares < MOST_RESTARTS
-                && ledger.state().format() >= Formats.SIXTH
-                && TopicNames.freeIncarnation(job, first + spares, taken) == first + spares + 1) {
+        while (spares < MOST_RESTARTS && TopicNames.freeIncarnation(job, first + spares, taken) == first + spares + 1) {
             spares++;
         }
         return record(ResizeRun.of(first, sizes, State.SAVING, last.lastPause()).withSpares(spares));
@@ -149,7 +147,8 @@ public final class Resizes {
             return Optional.of("the job was created by Tidewater 0.1.0" + instead);
         }
         if (!ledger.state().acceptances().isEmpty() && !hasSixthRules()) {
-            return Optional.of("the job has accepted a loss; first upgrade every node");
+            return Optional.of(
+                    "the job has accepted a loss, and has yet to get the rules of this release; finish the upgrade");
         }
         if (ledger.hasUnread(ClusterRecord.Upgraded.class)
                 || JobVersion.newestOf(ledger.state().upgrades()).fromMs()

@@ -17,7 +17,6 @@ import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.model.Clock;
-import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.savepoint.LandmarkSurvey;
 import dev.tidewater.core.savepoint.SaveOrder;
@@ -212,9 +211,6 @@ public final class Savepoints {
 
     /// Replaces any schedule. The first savepoint is due at once.
     public CompletableFuture<SavepointsView> schedule(String url, long everyMs, int keep) {
-        if (ledger.state().format() < Formats.FIFTH) {
-            throw refused(requireNonNull(obstacle()));
-        }
         return change(book.scheduled(new SavepointSchedule(url, everyMs, keep, clock.wallMs())), this::view);
     }
 

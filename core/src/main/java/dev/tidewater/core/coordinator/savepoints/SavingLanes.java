@@ -16,7 +16,6 @@ import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.BinSet;
-import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
@@ -96,9 +95,7 @@ final class SavingLanes {
     /// Whether all have been looked at for losses, have none, and may be given an order.
     boolean areReady() {
         return Stream.concat(lanes.stream(), bridges.stream())
-                .allMatch(lane -> lane.isOpen()
-                        && lane.hold() == Lane.Hold.NONE
-                        && lane.ledger().format() >= Formats.FIFTH);
+                .allMatch(lane -> lane.isOpen() && lane.hold() == Lane.Hold.NONE);
     }
 
     /// Null unless an acceptance has given the lanes a time that they never pass.
@@ -200,9 +197,7 @@ final class SavingLanes {
 
     /// See [SaveOrder#reused].
     Map<String, Reuse> reused() {
-        return lanes.getFirst().ledger().format() < Formats.SIXTH
-                ? Map.of()
-                : Rewinds.reuseIn(layout, lane -> ledgerOf(lane).rewinds());
+        return Rewinds.reuseIn(layout, lane -> ledgerOf(lane).rewinds());
     }
 
     private LaneLedger ledgerOf(LaneId lane) {
