@@ -176,7 +176,12 @@ public final class Simulation {
         ledgers.watch(new CutsAreTrue(layout, ledgers));
         ledgers.watch(new OneSender(cluster::layoutOfWriter));
         ledgers.watch(new ExchangesAreFenced(world.layout(), world.brokers(), cluster::layoutOfWriter));
-        ledgers.watch(new OpenSendersAreAwaited(layout, world.brokers(), ledgers, cluster::layoutOfWriter));
+        ledgers.watch(new OpenSendersAreAwaited(
+                layout,
+                world.brokers(),
+                ledgers,
+                cluster::layoutOfWriter,
+                scenario.setup().coordinator().standbys() > 0));
         ledgers.watch(new KeysAreDecidedInOrder());
         ledgers.watch(new NewStagesBeginFirst());
         ledgers.watch(new SummariesAreTrue(layout));

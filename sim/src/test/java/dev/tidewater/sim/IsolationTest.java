@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -198,7 +199,7 @@ class IsolationTest {
         }
     }
 
-    private record Reading(long beforeCut, long fromExchanges, long sinceMark) {}
+    private record Reading(long beforeCut, long inOwnSinks, long fromExchanges, long sinceMark) {}
 
     @Test
     void whatIsReadBeforeTheSinksResumeDoesNotGrowWithTheWriters() {
@@ -206,12 +207,13 @@ class IsolationTest {
         Reading many = readInTakeover(16);
 
         assertThat(many.sinceMark()).as("the exchanges' traffic").isGreaterThan(4 * few.sinceMark());
-        assertThat(many.beforeCut()).isPositive().isLessThan(2 * few.beforeCut());
+        assertThat(List.of(few, many))
+                .allSatisfy(each -> assertThat(each.beforeCut()).isPositive().isLessThanOrEqualTo(each.inOwnSinks()));
         assertThat(many.fromExchanges()).as("the later scan").isPositive().isLessThanOrEqualTo(many.sinceMark());
     }
 
-    /// The bytes that one taker fetches from sinks and exchanges, and those that the exchanges have got since the
-    /// victim last wrote to them before its mark.
+    /// The bytes that one taker fetches, beside those that the lane's sinks have got since the victim's mark, and the
+    /// exchanges since its last record before that.
     private static Reading readInTakeover(int lanes) {
         try (Fleet fleet = new Fleet(lanes, 1)) {
             Layout layout = fleet.world.layout();
@@ -233,13 +235,19 @@ class IsolationTest {
                 }
             });
             fleet.awaitScores();
+            long inOwnSinks = IntStream.range(0, sinks.size())
+                    .mapToLong(sink -> fleet.world
+                            .brokers()
+                            .partition(sinks.get(sink))
+                            .bytesBetween(mark.sinkOffsets().get(sink), Long.MAX_VALUE))
+                    .sum();
             Scene.await(
                     fleet.world.scheduler(), () -> fleet.ledger().openSenders().areSettled(0));
             long sinceMark = layout.lanes().stream()
                     .filter(lane -> exchanges.contains(fleet.world.input(lane).name()))
                     .mapToLong(lane -> bytesSince(mark, fleet.victim, fleet.world.input(lane)))
                     .sum();
-            return new Reading(beforeCut[0], fromExchanges[0], sinceMark);
+            return new Reading(beforeCut[0], inOwnSinks, fromExchanges[0], sinceMark);
         }
     }
 

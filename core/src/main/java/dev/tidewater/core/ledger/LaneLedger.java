@@ -114,7 +114,8 @@ public final class LaneLedger {
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             Searches searches,
 
-            @JsonInclude(JsonInclude.Include.NON_NULL) OpenSenders.@Nullable Stored openSenders) {}
+            @JsonInclude(JsonInclude.Include.NON_NULL) OpenSenders.@Nullable Stored openSenders,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean drifted) {}
 
     private final JobSpec spec;
     private final Widening widening;
@@ -161,6 +162,7 @@ public final class LaneLedger {
     private Searches searches = Searches.NONE;
     private long term;
     private int wiring;
+    private boolean hasDrifted;
     private int generation;
 
     /// The state before any record.
@@ -258,6 +260,7 @@ public final class LaneLedger {
             case LedgerRecord.Still still -> onStill(still);
             case LedgerRecord.Searched(int rollback, Offsets stretch) ->
                 notedIf(rollback == rewinds.rollbackNumber(), () -> searches = searches.plus(stretch));
+            case LedgerRecord.Drifted _ -> notedIf(true, () -> hasDrifted = true);
             case Evicted eviction -> onEvicted(eviction);
             case Fenced fenced -> onFenced(fenced);
             case Published publication -> onPublished(publication);
@@ -777,6 +780,11 @@ public final class LaneLedger {
         return origins;
     }
 
+    /// See [LedgerRecord.Drifted].
+    public boolean hasDrifted() {
+        return hasDrifted;
+    }
+
     public OpenSenders openSenders() {
         return openSenders;
     }
@@ -946,7 +954,8 @@ public final class LaneLedger {
                 wiring,
                 takeover,
                 searches.equals(Searches.NONE) ? null : searches,
-                openSenders.store());
+                openSenders.store(),
+                hasDrifted);
     }
 
     /// Jumps from any earlier state to a summary's.
@@ -959,6 +968,7 @@ public final class LaneLedger {
         snapshot.groups().forEach(group -> statuses.set(widening.of(group)));
         unscanned = snapshot.unscanned();
         openSenders.load(snapshot.openSenders());
+        hasDrifted = snapshot.drifted();
         cuts.load(widening.cuts(snapshot.cuts()), snapshot.firedMs());
         origins.load(snapshot.origins());
         ceased.clear();

@@ -175,6 +175,14 @@ public sealed interface LedgerRecord {
         }
     }
 
+    /// Two copies of a bin have computed different output. It is true whoever writes it, and stays so.
+    record Drifted(int bin) implements LedgerRecord, Versioned {
+        @Override
+        public int format() {
+            return Formats.SEVENTH;
+        }
+    }
+
     /// Takes all rights from a writer. Its tenures last until it is fenced.
     record Evicted(long term, long writer, String reason) implements LedgerRecord {}
 

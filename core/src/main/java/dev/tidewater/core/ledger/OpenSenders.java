@@ -44,6 +44,13 @@ public final class OpenSenders {
         return open.contains(bin);
     }
 
+    /// Whether one of them has released the bin, and so may yet raise its cut.
+    public boolean awaitDelivery(int bin) {
+        return senders.stream()
+                .anyMatch(
+                        sender -> sender.generation() != FENCED && sender.bins().contains(bin));
+    }
+
     /// Whether the bin's cut tells all that its earlier owners will ever have sent to exchanges.
     public boolean areSettled(int bin) {
         return !open.contains(bin) && !unwitnessed.contains(bin);

@@ -20,12 +20,13 @@ import java.util.function.LongFunction;
 
 /// An owner rejects an input only once no earlier owner of the bin can add to an exchange: each has said that its
 /// records are acknowledged, or is fenced at those brokers. One that has said so sends the exchanges no more.
-/// Until then the owner sends nothing there itself.
+/// Until then the owner sends nothing there itself, unless it has stood by.
 ///
 /// It keeps its own list of those owners, and asks the brokers about fences, whatever the ledger concludes.
 public final class OpenSendersAreAwaited implements Invariant {
     private record Sender(Bin bin, int generation) {}
 
+    private final boolean hasStandbys;
     private final Layout layout;
     private final Brokers brokers;
     private final Ledgers ledgers;
@@ -36,7 +37,9 @@ public final class OpenSendersAreAwaited implements Invariant {
 
     private final Set<Sender> delivered = new HashSet<>();
 
-    public OpenSendersAreAwaited(Layout layout, Brokers brokers, Ledgers ledgers, LongFunction<Layout> layoutOfWriter) {
+    public OpenSendersAreAwaited(
+            Layout layout, Brokers brokers, Ledgers ledgers, LongFunction<Layout> layoutOfWriter, boolean hasStandbys) {
+        this.hasStandbys = hasStandbys;
         this.layout = layout;
         this.brokers = brokers;
         this.ledgers = ledgers;
@@ -57,6 +60,8 @@ public final class OpenSendersAreAwaited implements Invariant {
                 requireAlone(
                         new Sender(new Bin(lane, rejected.rejection().bin()), rejected.generation()),
                         "rejects an input");
+            case LedgerRecord.Drifted drifted ->
+                throw broken(new Bin(lane, drifted.bin()) + " has drifted, though the job is deterministic");
             default -> {}
         }
         for (int index : bins.toArray()) {
@@ -87,7 +92,9 @@ public final class OpenSendersAreAwaited implements Invariant {
             if (delivered.contains(sender)) {
                 throw broken(sender + " sends to an exchange after it has called all its records acknowledged");
             }
-            requireAlone(sender, "sends to an exchange");
+            if (!hasStandbys) {
+                requireAlone(sender, "sends to an exchange");
+            }
         });
     }
 

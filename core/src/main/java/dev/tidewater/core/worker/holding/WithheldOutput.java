@@ -1,23 +1,27 @@
 package dev.tidewater.core.worker.holding;
 
 import dev.tidewater.core.bin.Output;
+import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.worker.output.HeldOutput;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/// What a started tenure has produced for exchanges, while it may send only to the lane's sinks.
+/// What a started tenure has produced for exchanges, until it has been compared with them. That waits
+/// here, unless the tenure sends early, and is then kept only for its digests.
 final class WithheldOutput {
     private final Ownership tenure;
     private final List<Channel> channels;
     private final HeldOutput kept;
+    private final Cut start;
 
     /// Null until it is known what the earlier tenures have sent.
     private @Nullable ReplayCheck check;
 
     WithheldOutput(Ownership tenure, List<Channel> channels, HeldOutput.Budget budget) {
         this.tenure = tenure;
+        this.start = tenure.start();
         this.channels = channels;
         this.kept = new HeldOutput(budget);
     }
@@ -33,12 +37,12 @@ final class WithheldOutput {
 
     /// Offers it an output that belongs to the tenure, and returns whether that has to wait.
     boolean take(Output output) {
-        boolean waits = channels.get(output.channel) instanceof Channel.Exchange
-                && output.ordinal >= tenure.sent(output.channel);
-        if (waits) {
+        boolean isKept = channels.get(output.channel) instanceof Channel.Exchange
+                && output.ordinal >= start.ordinals().get(output.channel);
+        if (isKept) {
             kept.add(output);
         }
-        return waits;
+        return isKept && tenure.withholds();
     }
 
     /// Has the copy's output compared from now on, and what it has produced already. Returns false if some that would
@@ -52,8 +56,8 @@ final class WithheldOutput {
             return true;
         }
         if (next.hasMissed(copy.bin)) {
-            kept.show(tenure.start(), next::see);
-            holding.held.show(tenure.start(), next::see); // It has what follows the tenure's end.
+            kept.show(start, next::see);
+            holding.held.show(start, next::see); // It has what follows the tenure's end.
         }
         return !next.hasMissed(copy.bin)
                 || (copy.base.equals(current) && kept.isCompleteFrom(holding.checkpointOffset()));

@@ -222,7 +222,7 @@ public final class LaneWorker implements AutoCloseable {
                                     published.checkpoint().id(), entry.verdict().bins())
                             .forEach(loader::load);
                 } else if (entry.record() instanceof LedgerRecord.Marked marked) {
-                    holdings.onMarked(marked.mark().bins(), ledger.marks());
+                    tenures.onMarked(marked.mark().bins());
                 }
             }
         }
@@ -469,6 +469,7 @@ public final class LaneWorker implements AutoCloseable {
     public void heed(CoordinatorMessage.Roles roles) {
         cursors.await(roles.awaited());
         checkpointer.setCovered(roles.covered());
+        tenures.setTrusted(roles.isTrusted());
     }
 
     /// Takes its roles for all lanes, of which this may be none.

@@ -25,7 +25,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /// Lets tenures that began while their bins had [OpenSenders] send to the exchanges too. Each waits until those are
-/// settled, with a [WitnessScan] if one was fenced, and until its copy has computed what they sent.
+/// settled, with a [WitnessScan] if one was fenced, and until its copy has computed what they sent. One that sends
+/// early goes
+/// through the same steps, so that a difference is still found, and an input can be rejected.
 final class ExchangeStarts implements AutoCloseable {
     private final WriterContext context;
     private final LaneId lane;
@@ -61,6 +63,9 @@ final class ExchangeStarts implements AutoCloseable {
     /// The keys of `waits`.
     private final BitSet waiting = new BitSet();
 
+    /// Those of them that do not send early.
+    private final BitSet withholding = new BitSet();
+
     /// The bins to look at again.
     private final BitSet due = new BitSet();
 
@@ -86,9 +91,10 @@ final class ExchangeStarts implements AutoCloseable {
     /// Takes a bin's next tenure, before that starts.
     void onTenure(int bin, Ownership tenure, List<Cut.Witness> compared) {
         forget(bin);
-        if (tenure.withholds()) {
+        if (!tenure.isCompared()) {
             waits.put(bin, new Wait(tenure, compared));
             waiting.set(bin);
+            withholding.set(bin, tenure.withholds());
             due.set(bin);
         }
     }
@@ -96,6 +102,7 @@ final class ExchangeStarts implements AutoCloseable {
     private void forget(int bin) {
         waits.remove(bin);
         waiting.clear(bin);
+        withholding.clear(bin);
     }
 
     /// Hears that the ledger has changed for a bin.
@@ -105,7 +112,7 @@ final class ExchangeStarts implements AutoCloseable {
 
     /// Those of some sending bins that send to the exchanges too.
     BinSet started(BinSet sending) {
-        return waiting.isEmpty() ? sending : sending.minus(BinSet.copyOf(waiting));
+        return withholding.isEmpty() ? sending : sending.minus(BinSet.copyOf(withholding));
     }
 
     boolean isIdle() {
@@ -126,8 +133,8 @@ final class ExchangeStarts implements AutoCloseable {
             due.clear(bin);
             startsLeft -= advance(bin, requireNonNull(waits.get(bin)), toScan) ? 1 : 0;
         }
-        toScan.forEach((generation, bins) ->
-                scans.add(new Scan(generation, new WitnessScan(context, lane, ledger, BinSet.copyOf(bins)))));
+        toScan.forEach((generation, bins) -> scans.add(
+                new Scan(generation, new WitnessScan(context, lane, ledger, BinSet.copyOf(bins), generation))));
         if (waits.isEmpty()) {
             alarms.clear();
         }

@@ -71,7 +71,7 @@ public final class LaneHoldings implements AutoCloseable {
     }
 
     /// Lets go of the output that these bins' new marks cover.
-    public void onMarked(BinSet bins, Marks marks) {
+    void onMarked(BinSet bins, Marks marks) {
         bins.stream()
                 .mapToObj(all::get)
                 .filter(Objects::nonNull)
@@ -117,6 +117,11 @@ public final class LaneHoldings implements AutoCloseable {
         }
         unchecked.or(cramped);
         loader.failed().forEach(holding -> unchecked.set(holding.number));
+    }
+
+    /// The first bin that has stopped because its replay differs from what was sent, or -1.
+    int firstDiverged() {
+        return diverged.nextSetBit(0);
     }
 
     public Stream<WorkerMessage.Problem> problems() {

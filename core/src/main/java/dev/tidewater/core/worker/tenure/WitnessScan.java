@@ -21,12 +21,13 @@ import dev.tidewater.core.worker.context.WriterContext;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 
-/// Finds the last record that some bins' earlier owners have sent to each exchange, so that a [ReplayCheck] can tell
+/// Finds the last record that each of some bins' earlier owners has sent to each exchange, so that a [ReplayCheck] can
+/// tell
 /// if the present one would send something else. None of those writers may be able to send any more.
 ///
 /// It reads each lane of the exchanges backwards, as far as the bins' marks say that their later records can lie.
@@ -41,10 +42,16 @@ final class WitnessScan implements AutoCloseable {
     private final int firstBinNumber;
     private final List<TailReader> tails = new ArrayList<>();
 
-    /// By bin and then by channel.
-    private final Map<Integer, Map<Integer, Cut.Witness>> found = new HashMap<>();
+    private final int generation;
 
-    WitnessScan(WriterContext context, LaneId lane, LaneLedger ledger, BinSet bins) {
+    private record Series(int channel, int generation) {}
+
+    /// By bin. An owner that sent early may never have been compared with the one before it, so each has its own.
+    private final Map<Integer, Map<Series, Cut.Witness>> found = new HashMap<>();
+
+    /// @param generation the present owner's, whose own records tell nothing
+    WitnessScan(WriterContext context, LaneId lane, LaneLedger ledger, BinSet bins, int generation) {
+        this.generation = generation;
         this.context = context;
         this.ledger = ledger;
         this.bins = bins;
@@ -78,6 +85,7 @@ final class WitnessScan implements AutoCloseable {
                         && ledger.lastCut(bin).digests().get(channel) == 0)
                 .forEach(bin -> note(
                         bin,
+                        0,
                         new Cut.Witness(
                                 channel, marks.records(bin, channel), marks.digest(bin, channel), marks.timeMs(bin))));
     }
@@ -113,18 +121,19 @@ final class WitnessScan implements AutoCloseable {
         if (at.stage() == stage.index()
                 && bin >= 0
                 && bins.contains(bin)
+                && at.generation() < generation
                 && ledger.rewinds().vouchesFor(bin, at)
                 && at.timeMs() >= ledger.status(bin).current().timeMs()) {
-            note(bin, new Cut.Witness(channel, at.ordinal() + 1, at.digest(), at.timeMs()));
+            note(bin, at.generation(), new Cut.Witness(channel, at.ordinal() + 1, at.digest(), at.timeMs()));
         }
     }
 
     /// A migration has compared the output before it, whose digests then count as unknown.
-    private void note(int bin, Cut.Witness witness) {
+    private void note(int bin, int sentIn, Cut.Witness witness) {
         if (witness.digest() != 0 && !context.layout().spec().mayBeRecoded(witness.timeMs())) {
-            found.computeIfAbsent(bin, _ -> new TreeMap<>())
+            found.computeIfAbsent(bin, _ -> new LinkedHashMap<>())
                     .merge(
-                            witness.channel(),
+                            new Series(witness.channel(), sentIn),
                             witness,
                             BinaryOperator.maxBy(Comparator.comparingLong(Cut.Witness::count)));
         }
