@@ -4,7 +4,12 @@ import static dev.tidewater.kafka.LoopTime.MS;
 import static dev.tidewater.kafka.LoopTime.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BurstWindowTest {
     private static final int BURST_BYTES = 8 << 20;
@@ -16,10 +21,14 @@ class BurstWindowTest {
 
     /// Sends what the window admits, has it acknowledged after a while, and returns its size.
     private int trip(int bytes, long tripMs) {
+        return trip(bytes, _ -> tripMs);
+    }
+
+    private int trip(int bytes, IntToLongFunction tripMs) {
         int admitted = window.admit(bytes, waitingBytes, nowNs);
         window.onSent(admitted);
         long sentNs = nowNs;
-        nowNs += tripMs * MS;
+        nowNs += tripMs.applyAsLong(admitted) * MS;
         window.onReturned(admitted);
         window.onAcknowledged(sentNs, nowNs);
         return admitted;
@@ -30,6 +39,13 @@ class BurstWindowTest {
             trip(BURST_BYTES, tripMs);
         }
         return trip(BURST_BYTES, tripMs);
+    }
+
+    /// Unlike a slow broker's trips, a queue's grow with what all writers send.
+    private List<Integer> sizesBehindQueue(int msPerKib) {
+        return IntStream.range(0, 300)
+                .mapToObj(_ -> trip(BURST_BYTES, bytes -> 4 + (long) msPerKib * bytes / 1024))
+                .toList();
     }
 
     private void learnUsualTrip(long tripMs) {
@@ -73,7 +89,7 @@ class BurstWindowTest {
     void aLargeBurstGivesWayToALongQueue() {
         learnUsualTrip(4);
         waitingBytes = BURST_BYTES;
-        assertThat(trips(20, 30)).isEqualTo(BurstWindow.LEAST_BYTES);
+        assertThat(sizesBehindQueue(3).subList(0, 5)).endsWith(BurstWindow.LEAST_BYTES);
     }
 
     @Test
@@ -89,7 +105,17 @@ class BurstWindowTest {
     void shrinksWhileTripsAreLongButNeverCloses() {
         learnUsualTrip(4);
         assertThat(trips(3, 30)).isEqualTo(BurstWindow.FIRST_BYTES / 2);
-        assertThat(trips(20, 30)).isEqualTo(BurstWindow.LEAST_BYTES);
+        assertThat(IntStream.range(0, 20).map(_ -> trips(1, 30)).min()).hasValue(BurstWindow.LEAST_BYTES);
+    }
+
+    /// In the second and third, many writers' least windows make a queue by themselves, which is taken for usual.
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 7})
+    void aQueueOfItsOwnMakingKeepsTheWindowNarrow(int msPerKib) {
+        learnUsualTrip(4);
+        waitingBytes = BURST_BYTES;
+        assertThat(sizesBehindQueue(msPerKib).subList(3, 300))
+                .allMatch(bytes -> bytes >= BurstWindow.LEAST_BYTES && bytes <= 4 * BurstWindow.LEAST_BYTES);
     }
 
     @Test
@@ -99,6 +125,17 @@ class BurstWindowTest {
         assertThat(trips(25, 5)).isGreaterThan(BurstWindow.FIRST_BYTES);
         nowNs += 10 * SECOND;
         assertThat(trips(1, 5)).isEqualTo(2 * BurstWindow.LEAST_BYTES);
+    }
+
+    /// At its least size, the window would need 2,048 trips for this burst.
+    @Test
+    void aBrokerThatTurnsSlowInABurstDoesNotKeepTheWindowShut() {
+        learnUsualTrip(4);
+        int count = 0;
+        for (waitingBytes = BURST_BYTES; waitingBytes > 0; count++) {
+            waitingBytes -= trip((int) waitingBytes, 300);
+        }
+        assertThat(count).isLessThan(40);
     }
 
     @Test
