@@ -45,13 +45,15 @@ class LeaderMoverTest extends OnSharedBrokers {
         int slow = home.preferred();
 
         Replicas away = followUntil(
-                partition, new Verdict(Set.of(slow), Set.of()), now -> now.leader() != slow && now.preferred() != slow);
+                partition,
+                new Verdict(Set.of(slow), Set.of(), Set.of()),
+                now -> now.leader() != slow && now.preferred() != slow);
         assertThat(away.order()).containsExactlyInAnyOrderElementsOf(home.order());
         rig.write(log, partition, "meanwhile");
 
         Replicas back = followUntil(
                 partition,
-                new Verdict(Set.of(), Set.of(slow)),
+                new Verdict(Set.of(), Set.of(), Set.of(slow)),
                 now -> now.leader() == slow && memory.read().isEmpty());
         assertThat(back.order()).isEqualTo(home.order());
         rig.write(log, partition, "after");

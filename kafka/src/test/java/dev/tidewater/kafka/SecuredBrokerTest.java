@@ -116,7 +116,7 @@ class SecuredBrokerTest {
         try (Reassigner kafka = new Reassigner(as("job"), List.of(partition.topic()), _ -> true)) {
             LeaderMover mover = new LeaderMover(kafka, new LeaderMoverTest.Memory());
             assertThatThrownBy(() -> AdminCalls.retrying(Rig.TIMEOUT, () -> {
-                        mover.follow(new Verdict(Set.of(0), Set.of()));
+                        mover.follow(new Verdict(Set.of(0), Set.of(), Set.of()));
                         return mover;
                     }))
                     .isInstanceOf(ClusterAuthorizationException.class);

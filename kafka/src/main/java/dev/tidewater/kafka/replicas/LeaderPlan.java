@@ -40,8 +40,7 @@ public record LeaderPlan(Map<Partition, List<Integer>> orders, Map<Partition, Li
     /// There is none while a slow leader is alone in sync. It takes no appends then, so its followers soon catch up.
     private static Optional<List<Integer>> withSuccessorFirst(Replicas replicas, Verdict verdict) {
         return replicas.order().stream()
-                .filter(broker ->
-                        replicas.inSync().contains(broker) && !verdict.slow().contains(broker))
+                .filter(broker -> replicas.inSync().contains(broker) && verdict.maySucceed(broker))
                 .findFirst()
                 .map(successor -> Stream.concat(Stream.of(successor), replicas.order().stream())
                         .distinct()

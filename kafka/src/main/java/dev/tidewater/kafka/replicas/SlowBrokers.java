@@ -77,6 +77,11 @@ public final class SlowBrokers {
             wasSlow = true;
         }
 
+        /// Relapses do not lengthen this, or two brokers with a past could leave a slow one in the lead for long.
+        boolean isRecovering() {
+            return wasSlow && !isSlow && goodRounds < CLEARING_ROUNDS + FIRST_PROBATION_ROUNDS;
+        }
+
         boolean isSuspect() {
             return trailedRounds() > RECENT_ROUNDS / 3;
         }
@@ -135,6 +140,7 @@ public final class SlowBrokers {
                 .ifPresent(Conduct::condemn);
         return new Verdict(
                 those(conduct -> conduct.isSlow),
+                those(Conduct::isRecovering),
                 those(conduct -> conduct.goodRounds >= CLEARING_ROUNDS + conduct.probationRounds));
     }
 

@@ -25,7 +25,7 @@ class BrokerProblemsTest {
 
     @Test
     void aSlowBrokerThatMayNotBeMovedIsNamedWithItsLanes() {
-        assertThat(BrokerProblems.of(layout, DROPPED, new Verdict(Set.of(1), Set.of()), Set.of(), "No."))
+        assertThat(BrokerProblems.of(layout, DROPPED, new Verdict(Set.of(1), Set.of(), Set.of()), Set.of(), "No."))
                 .singleElement()
                 .asString()
                 .startsWith("broker 1 is much slower")
@@ -34,7 +34,7 @@ class BrokerProblemsTest {
 
     @Test
     void oneThatGivesNoAnswerIsNotCalledSlow() {
-        assertThat(BrokerProblems.of(layout, DROPPED, new Verdict(Set.of(1), Set.of()), Set.of(1), null))
+        assertThat(BrokerProblems.of(layout, DROPPED, new Verdict(Set.of(1), Set.of(), Set.of()), Set.of(1), null))
                 .containsExactly("broker 1 has stopped answering, and holds up the lanes j.in-1, j.in-2");
     }
 

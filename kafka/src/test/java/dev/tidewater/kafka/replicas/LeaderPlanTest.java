@@ -16,8 +16,8 @@ class LeaderPlanTest {
     private static final List<Integer> AWAY = List.of(2, 1, 0);
     private static final Map<Partition, List<Integer>> NONE = Map.of();
     private static final Map<Partition, List<Integer>> HOMES = Map.of(PARTITION, HOME);
-    private static final Verdict SLOW = new Verdict(Set.of(1), Set.of(0, 2));
-    private static final Verdict PROVEN = new Verdict(Set.of(), ALL);
+    private static final Verdict SLOW = new Verdict(Set.of(1), Set.of(), Set.of(0, 2));
+    private static final Verdict PROVEN = new Verdict(Set.of(), Set.of(), ALL);
 
     @Test
     void theNextReplicaThatIsInSyncSucceedsASlowLeader() {
@@ -26,6 +26,16 @@ class LeaderPlanTest {
         assertThat(plan(new Replicas(HOME, 1, Set.of(0, 1)), SLOW, NONE).orders())
                 .containsEntry(PARTITION, List.of(0, 1, 2));
         assertThat(plan(new Replicas(HOME, 1, Set.of(1)), SLOW, NONE).orders()).isEmpty();
+    }
+
+    @Test
+    void aBrokerThatWasSlowAMomentAgoSucceedsNobody() {
+        Replicas replicas = new Replicas(HOME, 1, ALL);
+        assertThat(plan(replicas, new Verdict(Set.of(1), Set.of(2), Set.of(0)), NONE)
+                        .orders())
+                .containsEntry(PARTITION, List.of(0, 1, 2));
+        assertThat(plan(replicas, new Verdict(Set.of(1), Set.of(0, 2), Set.of()), NONE))
+                .isEqualTo(new LeaderPlan(NONE, NONE));
     }
 
     @Test

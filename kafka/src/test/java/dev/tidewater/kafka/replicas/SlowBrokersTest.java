@@ -121,9 +121,25 @@ class SlowBrokersTest {
 
             lagMs = (_, _) -> 1;
             var _ = slowWithin(probationSeconds);
-            assertThat(verdict).isEqualTo(new Verdict(Set.of(), Set.of(0, 2)));
+            assertThat(verdict.slow()).isEmpty();
+            assertThat(verdict.proven()).containsExactlyInAnyOrder(0, 2);
             assertThat(slowWithin(8)).isEmpty();
             assertThat(verdict.proven()).contains(1);
+        }
+    }
+
+    @Test
+    void aBrokerRecoversForHalfAMinuteHoweverOftenItHasRelapsed() {
+        assertThat(verdict.recovering()).isEmpty();
+        for (int relapse = 0; relapse < 3; relapse++) {
+            slowFollower(1);
+            assertThat(slowWithin(10)).containsExactly(1);
+
+            lagMs = (_, _) -> 1;
+            var _ = slowWithin(30);
+            assertThat(verdict.recovering()).containsExactly(1);
+            var _ = slowWithin(8);
+            assertThat(verdict.recovering()).isEmpty();
         }
     }
 
