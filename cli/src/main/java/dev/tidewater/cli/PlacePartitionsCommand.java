@@ -1,10 +1,5 @@
 package dev.tidewater.cli;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
-import static java.util.stream.Collectors.toMap;
-
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.kafka.PartitionMover;
@@ -16,9 +11,10 @@ import dev.tidewater.kafka.replicas.Site;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.ClusterOptions;
 import dev.tidewater.node.config.UserError;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.errors.InvalidReplicaAssignmentException;
 import picocli.CommandLine.Command;
@@ -35,6 +31,13 @@ final class PlacePartitionsCommand extends Action {
     @Option(names = "--dry-run", description = "Only lists the moves.")
     boolean dryRun;
 
+    @Option(
+            names = "--away-from",
+            paramLabel = "ID",
+            split = ",",
+            description = "Moves only the lanes that these brokers hold, to others. Without it, they move back.")
+    Set<Integer> awayFrom = new TreeSet<>();
+
     @Mixin
     final ClusterOptions options = new ClusterOptions();
 
@@ -43,19 +46,26 @@ final class PlacePartitionsCommand extends Action {
         Cluster cluster = options.open();
         List<String> topics =
                 cluster.layout().topics().stream().map(Topic::name).toList();
-        try (Reassigner kafka = new Reassigner(cluster.kafka(), topics, _ -> true)) {
+        List<Site> sites = sites(cluster);
+        try (Reassigner kafka = new Reassigner(cluster.kafka(), topics, broker -> !awayFrom.contains(broker))) {
             PartitionMover mover = new PartitionMover(kafka);
-            Map<Partition, List<Integer>> wanted = Placement.of(cluster.layout(), sites(cluster));
+            Map<Partition, List<Integer>> wanted = awayFrom.isEmpty()
+                    ? Placement.of(cluster.layout(), sites)
+                    : mover.awayFrom(awayFrom, cluster.layout(), sites);
             Map<Partition, List<Integer>> due = mover.due(wanted);
-            due.keySet().stream()
-                    .collect(groupingBy(partition -> requireNonNull(due.get(partition)), LinkedHashMap::new, toList()))
-                    .forEach((order, group) -> {
-                        say("The brokers %s get %s.".formatted(order, group));
-                        if (!dryRun) {
-                            mover.move(group.stream().collect(toMap(partition -> partition, _ -> order)));
-                        }
-                    });
-            say("%d of %d partitions %s.".formatted(due.size(), wanted.size(), dryRun ? "would move" : "have moved"));
+            for (Map<Partition, List<Integer>> turn : PartitionMover.inTurns(due)) {
+                say("The brokers %s get %s.".formatted(turn.values().iterator().next(), turn.keySet()));
+                if (!dryRun) {
+                    mover.move(turn);
+                }
+            }
+            say("%d of %d partitions %s."
+                    .formatted(
+                            due.size(),
+                            cluster.layout().topics().stream()
+                                    .mapToInt(Topic::partitions)
+                                    .sum(),
+                            dryRun ? "would move" : "have moved"));
         } catch (InvalidReplicaAssignmentException e) {
             throw new UserError("The partitions cannot be placed: " + e.getMessage() + ".", e);
         } catch (ClusterAuthorizationException e) {
@@ -63,12 +73,18 @@ final class PlacePartitionsCommand extends Action {
         }
     }
 
-    private static List<Site> sites(Cluster cluster) {
+    private List<Site> sites(Cluster cluster) {
         try (Topics topics = Topics.open(cluster.kafka())) {
             List<Site> sites = new TopicSetup(topics).sites();
             if (sites.size() < Placement.REPLICAS) {
                 throw new UserError(
                         "Placing partitions takes three brokers, and Kafka has %d up.".formatted(sites.size()));
+            }
+            List<Integer> ids = sites.stream().map(Site::broker).sorted().toList();
+            if (!ids.containsAll(awayFrom) || ids.size() - awayFrom.size() < Placement.REPLICAS) {
+                throw new UserError(
+                        "--away-from must name brokers that are up, and leave three others. These are up: %s."
+                                .formatted(ids));
             }
             return sites;
         }

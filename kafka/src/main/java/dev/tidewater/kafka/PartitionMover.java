@@ -3,13 +3,17 @@ package dev.tidewater.kafka;
 import static dev.tidewater.kafka.AdminCalls.retrying;
 
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.kafka.replicas.Evacuation;
 import dev.tidewater.kafka.replicas.ReplicaMap;
 import dev.tidewater.kafka.replicas.Replicas;
+import dev.tidewater.kafka.replicas.Site;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.common.errors.InvalidReplicaAssignmentException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -24,6 +28,11 @@ public final class PartitionMover {
 
     public PartitionMover(Reassigner kafka) {
         this.kafka = kafka;
+    }
+
+    /// Where the partitions that some brokers hold are to go. See [Evacuation].
+    public Map<Partition, List<Integer>> awayFrom(Set<Integer> brokers, Layout layout, List<Site> sites) {
+        return Evacuation.of(layout, retrying(PATIENCE, kafka::map), sites, brokers);
     }
 
     /// Those of the wanted orders that do not hold, or whose first broker does not lead.
@@ -51,6 +60,14 @@ public final class PartitionMover {
             });
             return due;
         });
+    }
+
+    /// Those with the same brokers and leader move together, and the others wait, so that few brokers copy at a time.
+    public static List<Map<Partition, List<Integer>>> inTurns(Map<Partition, List<Integer>> orders) {
+        Map<List<Integer>, Map<Partition, List<Integer>>> turns = new LinkedHashMap<>();
+        orders.forEach((partition, order) ->
+                turns.computeIfAbsent(order, _ -> new LinkedHashMap<>()).put(partition, order));
+        return List.copyOf(turns.values());
     }
 
     /// Returns when the first of each partition's brokers leads it, however long they take to copy it.

@@ -16,14 +16,21 @@ import org.jspecify.annotations.Nullable;
 public final class BrokerProblems {
     private BrokerProblems() {}
 
-    /// At most one problem for each broker.
+    /// One problem for each slow trio, and at most one for each other broker.
     ///
     /// @param silent see [SlowBrokers#silent]
     /// @param refusal why Kafka does not let leaders be moved, if it does not
     public static List<String> of(
             Layout layout, ReplicaMap map, Verdict verdict, Set<Integer> silent, @Nullable String refusal) {
         List<String> problems = new ArrayList<>();
+        verdict.slowTrios().stream()
+                .map(trio -> ofTrio(layout, map, trio))
+                .sorted()
+                .forEach(problems::add);
         for (int broker : map.holders()) {
+            if (verdict.isInSlowTrio(broker)) {
+                continue;
+            }
             if (verdict.slow().contains(broker)) {
                 String fault = silent.contains(broker) ? "has stopped answering" : "is much slower than its peers";
                 problems.add("broker %d %s, %s"
@@ -44,6 +51,14 @@ public final class BrokerProblems {
         return problems;
     }
 
+    private static String ofTrio(Layout layout, ReplicaMap map, Set<Integer> trio) {
+        String ids = trio.stream().sorted().map(String::valueOf).collect(joining(","));
+        Set<Partition> held = Set.copyOf(map.where(replicas -> replicas.areOn(List.copyOf(trio))));
+        return ("the brokers %s are all much slower than their peers, and hold up %s."
+                        + " If that lasts, give `tidewater place-partitions --away-from %s`")
+                .formatted(ids, dependants(layout, held), ids);
+    }
+
     private static boolean isAbsent(int broker, ReplicaMap map, Verdict verdict) {
         return !map.live().contains(broker) || (verdict.slow().isEmpty() && map.isCatchingUp(broker));
     }
@@ -52,15 +67,19 @@ public final class BrokerProblems {
         if (led.isEmpty()) {
             return "and leads none of the job's partitions. Appends still wait for it wherever it is in sync, so repair or stop it";
         }
-        String lanes = layout.lanes().stream()
-                .filter(lane -> neededBy(lane, layout).anyMatch(led::contains))
-                .map(lane -> layout.stage(lane.stage()).partition(lane.index()).toString())
-                .collect(joining(", "));
-        return "and holds up " + (lanes.isEmpty() ? "the coordinators" : "the lanes " + lanes)
+        return "and holds up " + dependants(layout, led)
                 + (refusal == null
                         ? ""
                         : ". Move its leaderships, or give coordinators Alter on the cluster to do so. Kafka said: "
                                 + refusal);
+    }
+
+    private static String dependants(Layout layout, Set<Partition> partitions) {
+        String lanes = layout.lanes().stream()
+                .filter(lane -> neededBy(lane, layout).anyMatch(partitions::contains))
+                .map(lane -> layout.stage(lane.stage()).partition(lane.index()).toString())
+                .collect(joining(", "));
+        return lanes.isEmpty() ? "the coordinators" : "the lanes " + lanes;
     }
 
     private static Stream<Partition> neededBy(LaneId lane, Layout layout) {

@@ -49,6 +49,9 @@ public final class SlowBrokers {
         int shownRounds;
         long unheardRounds;
         boolean isSlow;
+        /// For how many more rounds it counts as slow in its trio. Unlike [#isSlow], this holds for any number of them.
+        int convictedRounds;
+
         long goodRounds;
         int probationRounds = FIRST_PROBATION_ROUNDS;
         boolean wasSlow;
@@ -66,7 +69,13 @@ public final class SlowBrokers {
         void onAbsent() {
             trailed = 0;
             goodRounds = 0;
+            convictedRounds = 0;
             isSlow = false;
+        }
+
+        void onJudged(double usualShare) {
+            boolean lasts = isConvicted(usualShare) || (convictedRounds > 0 && isSuspect());
+            convictedRounds = lasts ? CLEARING_ROUNDS : Math.max(0, convictedRounds - 1);
         }
 
         void condemn() {
@@ -133,6 +142,7 @@ public final class SlowBrokers {
         // Where brokers take turns to trail, none stands out.
         double usualShare = median(
                 conducts.values().stream().map(conduct -> conduct.trailedShare).toList(), 0.0);
+        conducts.values().forEach(conduct -> conduct.onJudged(usualShare));
         those(conduct -> conduct.isConvicted(usualShare)).stream()
                 .filter(broker -> !sharesWith(slow, broker, map))
                 .map(this::conductOf)
@@ -141,7 +151,16 @@ public final class SlowBrokers {
         return new Verdict(
                 those(conduct -> conduct.isSlow),
                 those(Conduct::isRecovering),
-                those(conduct -> conduct.goodRounds >= CLEARING_ROUNDS + conduct.probationRounds));
+                those(conduct -> conduct.goodRounds >= CLEARING_ROUNDS + conduct.probationRounds),
+                slowTrios(map));
+    }
+
+    private Set<Set<Integer>> slowTrios(ReplicaMap map) {
+        Set<Integer> convicted = those(conduct -> conduct.convictedRounds > 0);
+        return map.partitions().values().stream()
+                .map(replicas -> Set.copyOf(replicas.order()))
+                .filter(brokers -> brokers.size() == Placement.REPLICAS && convicted.containsAll(brokers))
+                .collect(toUnmodifiableSet());
     }
 
     /// The brokers that have not answered lately. One that is slow as well may be dead.

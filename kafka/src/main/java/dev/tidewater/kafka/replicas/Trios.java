@@ -42,6 +42,13 @@ final class Trios {
         return trios.stream().filter(trio -> trio.contains(broker)).count();
     }
 
+    /// The ids in each trio.
+    List<List<Integer>> all() {
+        return trios.stream()
+                .map(trio -> trio.stream().map(Site::broker).toList())
+                .toList();
+    }
+
     /// The brokers of the first few trios.
     List<Site> first(int count) {
         return trios.stream().limit(count).flatMap(List::stream).distinct().toList();

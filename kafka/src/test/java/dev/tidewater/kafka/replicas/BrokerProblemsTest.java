@@ -33,6 +33,19 @@ class BrokerProblemsTest {
     }
 
     @Test
+    void aSlowTrioIsNamedOnceWithItsLanesAndTheCure() {
+        Map<Partition, Replicas> partitions = Map.of(
+                new Partition("j.in", 0), new Replicas(List.of(3, 4, 5), 3, Set.of(3, 4, 5)),
+                new Partition("j.in", 1), new Replicas(List.of(2, 0, 1), 2, ALL));
+        Verdict verdict = new Verdict(Set.of(1), Set.of(), Set.of(), Set.of(ALL));
+
+        assertThat(BrokerProblems.of(
+                        layout, new ReplicaMap(Set.of(0, 1, 2, 3, 4, 5), partitions), verdict, Set.of(), null))
+                .containsExactly("the brokers 0,1,2 are all much slower than their peers, and hold up the lanes j.in-1."
+                        + " If that lasts, give `tidewater place-partitions --away-from 0,1,2`");
+    }
+
+    @Test
     void oneThatGivesNoAnswerIsNotCalledSlow() {
         assertThat(BrokerProblems.of(layout, DROPPED, new Verdict(Set.of(1), Set.of(), Set.of()), Set.of(1), null))
                 .containsExactly("broker 1 has stopped answering, and holds up the lanes j.in-1, j.in-2");

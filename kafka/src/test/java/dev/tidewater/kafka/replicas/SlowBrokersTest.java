@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntBinaryOperator;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /// Three brokers lead one partition each, which gets a record in every millisecond of a made-up time.
@@ -143,6 +145,52 @@ class SlowBrokersTest {
         }
     }
 
+    @Test
+    void aTrioIsNamedWhileAllOfItsBrokersAreSlowAndKeepsItsLeaders() {
+        addSecondTrio();
+        answerMs = broker -> broker == 3 || broker == 4 ? 90 : 1;
+        var _ = slowWithin(20);
+        assertThat(verdict.slowTrios()).isEmpty();
+
+        answerMs = broker -> broker >= 3 ? 90 : 1;
+        var _ = slowWithin(2);
+        assertThat(verdict.slowTrios()).containsExactly(Set.of(3, 4, 5));
+        var _ = slowWithin(120);
+        assertThat(verdict.slowTrios()).containsExactly(Set.of(3, 4, 5));
+        assertThat(LeaderPlan.of(map(), verdict, Map.of()).orders()).isEmpty();
+
+        answerMs = _ -> 1;
+        var _ = slowWithin(8);
+        assertThat(verdict.slowTrios()).isEmpty();
+    }
+
+    @Test
+    void anHourOfUnevenOverloadNamesNoTrio() {
+        addSecondTrio();
+        Random random = new Random(1);
+        answerMs = _ -> random.nextInt(400);
+        lagMs = (_, _) -> random.nextInt(2_000);
+        for (int second = 0; second < 3_600; second++) {
+            var _ = slowWithin(1);
+            assertThat(verdict.slowTrios()).isEmpty();
+        }
+    }
+
+    private void addSecondTrio() {
+        List<Integer> trio = List.of(3, 4, 5);
+        trio.forEach(
+                leader -> partitions.put(new Partition("t", leader), new Replicas(trio, leader, Set.copyOf(trio))));
+        var _ = slowWithin(5);
+    }
+
+    private ReplicaMap map() {
+        return new ReplicaMap(
+                partitions.values().stream()
+                        .flatMap(replicas -> replicas.order().stream())
+                        .collect(Collectors.toSet()),
+                partitions);
+    }
+
     private void slowFollower(int slow) {
         lagMs = (_, follower) -> follower == slow ? 400 : 1;
     }
@@ -151,7 +199,7 @@ class SlowBrokersTest {
     private Set<Integer> slowWithin(int seconds) {
         Set<Integer> slow = new HashSet<>();
         for (long endMs = nowMs + 1000L * seconds; nowMs < endMs; nowMs += 100) {
-            verdict = judge.onRound(new ReplicaMap(Set.copyOf(ALL), partitions), round());
+            verdict = judge.onRound(map(), round());
             slow.addAll(verdict.slow());
         }
         return slow;
@@ -160,7 +208,7 @@ class SlowBrokersTest {
     private Round round() {
         List<Ends> answers = new ArrayList<>();
         Map<Integer, Long> unansweredMs = new HashMap<>();
-        for (int broker : ALL) {
+        for (int broker : new TreeSet<>(map().live())) {
             long sinceMs = askedMs.computeIfAbsent(broker, _ -> nowMs);
             long atMs = Math.max(nowMs, sinceMs + answerMs.applyAsInt(broker));
             if (atMs < nowMs + 100) {
@@ -178,7 +226,9 @@ class SlowBrokersTest {
         Map<Partition, Long> replicated = new HashMap<>();
         partitions.forEach((partition, replicas) -> {
             IntUnaryOperator lagOf = each -> each == replicas.leader() ? 0 : lagMs.applyAsInt(replicas.leader(), each);
-            own.put(partition, atMs - lagOf.applyAsInt(broker));
+            if (replicas.order().contains(broker)) {
+                own.put(partition, atMs - lagOf.applyAsInt(broker));
+            }
             if (broker == replicas.leader()) {
                 replicas.inSync()
                         .forEach(each -> replicated.merge(partition, atMs - lagOf.applyAsInt(each), Math::min));

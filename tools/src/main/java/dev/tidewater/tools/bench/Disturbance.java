@@ -26,6 +26,7 @@ enum Disturbance {
     KILL_BROKER(false),
     SLOW_BROKER(false),
     SLOW_FOLLOWER(false),
+    SLOW_TRIO(false),
     SLOW_BROKERS_IN_TURN(false),
     SLOW_BROKER_DISK(false);
 

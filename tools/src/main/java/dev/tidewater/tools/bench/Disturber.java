@@ -157,6 +157,13 @@ final class Disturber {
                 cures.add(new Throttle(brokers.pids().get(follower), SLOW_SHARE)::close);
                 awaitBrokersDemotion(follower);
             }
+            case SLOW_TRIO -> {
+                return SlowTrio.run(
+                        brokers,
+                        nodes.cluster().layout(),
+                        this::holds,
+                        pid -> cures.add(new Throttle(pid, SLOW_SHARE)::close));
+            }
             case SLOW_BROKERS_IN_TURN -> {
                 for (int turn = 0; turn < BROKERS_TURNS; turn++) {
                     try (var _ = new Throttle(brokers.pids().get(turn % 2), SLOW_SHARE)) {
