@@ -96,6 +96,8 @@ row. *Correctness* marks a choice that was made for right results and not for sp
 | [An overloaded store](slow-store.md) | Fewer and larger requests, and checkpoints that give way | Not measured alone. The longest wait fell from 103-146 s to 32-59. One queue has since replaced two of its parts. |
 | [Sharing the store between its uses](store-queue.md) | One queue, with shares of what is in flight | Not measured. |
 | [Where the time goes at full size](where-the-time-goes.md) | Changing how machines wait for each other, before making them compute less | It measures 0.6.0 on 400 workers. Writers were idle for 80% of the time, and a typical alert took 1.2 s. |
+| [Where windows' sinks belong](windows-sinks.md) | On their lane's trio, and not with the exchanges | On links of 500 Mbit/s, windows' p99 fell from 1,410 to 590 ms. The scores' p99 stayed as it was. |
+| [Four small cures](small-cures.md) | No ration for `TimersDue`, relearning a slow broker's trip, and no leader for a broker that was just slow | Beside a slow broker, windows waited up to 3.8 s and not 12. The fleets' windows had a p99 of 422 ms against 930. |
 | [One tool for large runs](one-tool-for-large-runs.md) | Roles by how late machines wake, racks for distant brokers, one clock, and a check that stops nothing | The last large run had a slow trio, late loads and 22 unchecked lanes. The tool has only been rehearsed on one machine. |
 | [Takeovers from S3 on one core](takeovers-at-scale.md) | Reads without the SDK's `getObject`. Three other changes were taken out. | A read takes 0.5 ms of CPU against 1.1 to 1.3. Only standbys met 3 s. |
 | [From 10 to 400 machines](scaling.md) | Paced bursts, and few readers for each lane of an exchange | Four readers, with twice the lanes, took p99 at 50 workers from 307 to 80 ms. Its `Scout` was [removed](backlogs.md). |
@@ -116,7 +118,8 @@ All of these are for correctness.
 | [Brokers with empty or old disks](broker-disks.md) | Disks are compared before Kafka starts, and what is missing is copied. |
 | [A slow broker](slow-brokers.md) | Coordinators compare the brokers' answers and logs, and reorder replicas so that a slow one leads nothing. |
 | [Sending on a beat](beat.md) | All writers fetch at the same moments, whose spacing follows their number, and each fetch leads to one append. |
-| [Placing partitions](placing-partitions.md) | A lane's partitions share one trio of brokers and one leader. Exchanges and windows get another trio. |
+| [Placing partitions](placing-partitions.md) | A lane's partitions share one trio of brokers and one leader. Exchanges get another trio. |
+| [A slow trio](slow-trios.md) | `status` names it, and an operator's command moves only its lanes. |
 | [A log that has gone back](gone-back.md) | Each reader looks for its last batch after a change of leader, and the store keeps landmarks. |
 | [Stops that outlast the sinks' retention](long-stops.md) | A stopping writer records its cuts. |
 | [Damage in the store](store-repair.md) | The leader finds it, and any worker rewrites the file in place. |
