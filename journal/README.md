@@ -144,6 +144,8 @@ All of these are for correctness.
 | [Calls that hang](hung-calls.md) | The call is recorded, and the process replaces itself. A rejection takes a hang on two workers. |
 | [Time never rejects an input](parking.md) | A call that does not end parks its bin, and `skip` or `retry` decides. This replaced the blaming of hangs. |
 | [What a rehearsal may see](true-state.md) | Only state that the job could really have had. Rehearsing more then cut a backlog's trips for cold cells from 36,710 to 153. |
+| [What a takeover waits for](open-senders.md) | Only its own lane. The old owner stays an open sender of the exchanges for a while. |
+| [Comparing standbys](comparing-standbys.md) | They check every mark, and one that agrees need not wait for the exchanges' fence. |
 | [A replay that differs](replay-check.md) | Each output carries a digest, and a successor compares before it sends. |
 | [Codecs and upgrades of state](exact-codecs.md) | Objects are stored field by field, in a form of our own. |
 | [A job's libraries and surroundings](job-environment.md) | The job's jar comes first, and its classes are rewritten for a fixed order of sets. |
