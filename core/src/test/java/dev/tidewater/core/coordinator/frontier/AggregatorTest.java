@@ -100,6 +100,19 @@ class AggregatorTest {
         assertThat(records(new LaneId(1, 1))).containsExactly(new Control.Frontier(50));
     }
 
+    /// Late windows stop the frontier many times a second. A closing that follows one must not go without.
+    @Test
+    void timersAreDueAtOnceHoweverLatelyOthersWere() {
+        board.allowHurriedTimers(true);
+        for (long timeMs : new long[] {50, 52}) {
+            report(FIRST, ALL, timeMs);
+            report(SECOND, ALL, 60);
+            want(1, timeMs);
+            run(2);
+            assertThat(records(new LaneId(1, 0))).endsWith(new Control.TimersDue(timeMs, 0));
+        }
+    }
+
     @Test
     void aNewTermStartsWithNoReports() {
         report(1, FIRST, ALL, 90);
