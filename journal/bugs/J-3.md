@@ -10,3 +10,7 @@
   It also writes each such page in every round, even if nothing has changed. A late page used to last until the lane's next change, and now lasts about two seconds. That costs an idle lane one read and one write in each round, until the last node is upgraded.
 - **Still open,** if the leader ends within that round too. Where the deposed leader and the next one both run 0.5.0, no code of ours takes part. A second file for each page would help a next leader of this release, but was not built, since it would serve only during one upgrade.
 - **Test.** `ChangeOfLeaderTest.aPageThatLandsLateReplacesNothing` and `aLeaderKeepsTheLaterLandmarksThatAnotherHasPutInItsPage`, and `soDoesItWhileEachLaneHasOneFile` and `whileEachLaneHasOneFileAPageThatLandsLateLastsForOneRound`. `norDoesItLastThatLong` is expected to fail.
+
+## Ended in 0.7.0
+
+What was left needed a node of a release before 0.6.0, which [can no longer run beside a later one](../old-nodes.md).

@@ -44,3 +44,7 @@ The version begins up to a second later in that source. The test is `ReshapingTe
 
 It rejects a slow call by its own rule, which no later release can change. Stopping all workers of 0.4.0 before new ones start ends that rule at once. `stuck-inputs/run RELEASE_FOLDER rolling` has the scene, and there is no unit test.
 No test of this tree can show it: the rule is in the code of 0.4.0, and the tests run no earlier release's worker. One that wrote the rejection by hand would show only that a recorded rejection stands, as it must.
+
+## Ended in 0.7.0
+
+What was left needed a node of a release before 0.6.0, which [can no longer run beside a later one](../old-nodes.md).

@@ -9,3 +9,7 @@
   So does each try of a call that no stop ends, also below format 3, as in 0.3.0. `NeedlessRestartsTest.aWaitThatMayNotBeRejectedIsTriedAgainWithoutARestart` is expected to fail.
 - **Test.** `NeedlessRestartsTest`
 - **Mostly ended** by [parking](../parking.md): a parked input costs no further try. It remains while a node runs 0.2.0 or older, since that could not read the record of a hang (`UndecidedCallsTest`).
+
+## Ended in 0.7.0
+
+What was left needed a node of a release before 0.6.0, which [can no longer run beside a later one](../old-nodes.md).
