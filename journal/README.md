@@ -188,6 +188,7 @@ These entries hold methods and findings more than choices.
 | [Wrong clocks](wrong-clocks.md) | A doubtful stamp is settled in its own lane, and records age by noted offsets and running time. |
 | [The last checks of 0.4.0](last-checks.md) | What was run on the release, at which commit, and what was not. |
 | [The fault scripts on 0.5.0](script-runs.md) | Which scripts were run on the release, which were not, and each failure. |
+| [Old data stays, and old nodes go](old-nodes.md) | Real jobs of every release are opened in the tests, and nodes before 0.6.0 cannot run beside later ones. |
 | [One edition](one-edition.md) | Jobs of 0.1.0 are migrated, and only their bytes stay readable. |
 | [An old bridge's size limit](bridge-limit.md) | The size limit of an old bridge rises at offsets that the leader records, and a ferry asks at each large record. |
 | [Fencing old ferries](ferry-fence.md) | A bridge's lanes and its ledger pass over what a woken worker of an earlier release still writes. |
