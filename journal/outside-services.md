@@ -17,6 +17,7 @@ A reading of Kafka's source and of S3's documents listed places where Tidewater 
 | One key's `SlowDown` failed the deletion of a thousand. | Those keys alone are sent again, after the usual waits. | `S3ReadTest` |
 
 The offsets' bounds are on each event's path. They add two comparisons and a counter to the parsing of a record.
+In a loop over batches of 100 records on a busy machine, a record took 15.2 to 21.9 ns of thread CPU time before, and 17.7 to 25.6 ns after. In six pairs the median rise was 2.3 ns, and the worst 10.3 ns. A branch in place of one comparison gained nothing.
 
 ## Left as they are
 
