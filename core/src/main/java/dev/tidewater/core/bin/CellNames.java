@@ -29,6 +29,6 @@ public final class CellNames {
 
     /// Writes a cell's name. A map's entry follows it.
     public static void write(ByteWriter out, int stateNumber, Slice key) {
-        StepCells.writeName(out, stateNumber, key);
+        FrameCells.writeName(out, stateNumber, key);
     }
 }

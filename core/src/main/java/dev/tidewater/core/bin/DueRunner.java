@@ -28,7 +28,7 @@ final class DueRunner {
 
     private final int stage;
     private final Programs programs;
-    private final Step step;
+    private final Frame frame;
     private final Committer committer;
     final WindowCloser closer;
     private final Entries entry = new Entries();
@@ -43,7 +43,7 @@ final class DueRunner {
         this.closer = new WindowCloser(stage, programs, committer);
         this.stage = stage;
         this.programs = programs;
-        this.step = programs.step;
+        this.frame = programs.frame;
         this.committer = committer;
     }
 
@@ -158,9 +158,9 @@ final class DueRunner {
             bin.agenda.add(Graph.endOfWaitMs(moment.timeMs + 1), new Slice().set(later));
             return true;
         }
-        step.beginHabit(stage);
+        frame.beginHabit(stage);
         boolean isDone = committer.finish(bin, run(due), entry.value, output);
-        step.prefetcher.endKey();
+        frame.prefetcher.endKey();
         bin.awaitedRecords += isDone ? 1 : 0;
         return isDone;
     }
@@ -172,21 +172,21 @@ final class DueRunner {
     }
 
     private @Nullable String run(Slice due) {
-        Program program = programs.at(step.timeMs);
+        Program program = programs.at(frame.timeMs);
         if (Entries.isTimer(due)) {
             return program.runTimer(entry.node, entry.tag);
         }
         if (program.readsEnvelopes) {
-            step.envelope = entry.envelope(step.timeMs);
+            frame.envelope = entry.envelope(frame.timeMs);
         }
         return Block.isIn(entry.cause) ? program.runTotal(entry.value) : program.runRecord(entry.value);
     }
 
     private void begin(Bin bin, long timeMs, Slice due) {
         entry.read(due);
-        step.begin(bin, timeMs, entry.key);
-        step.cause = entryCause;
-        step.isOfAgenda = true;
+        frame.begin(bin, timeMs, entry.key);
+        frame.cause = entryCause;
+        frame.isOfAgenda = true;
     }
 
     private void produce(Bin bin, Moment moment, byte[] output) {
@@ -208,7 +208,7 @@ final class DueRunner {
         if (!bin.cells.mayReadAhead()) {
             return new Rehearsed(0, 0, 0);
         }
-        step.isRehearsal = true;
+        frame.isRehearsal = true;
         rehearsals = 0;
         long lastMs = programs.awaitRows(bin, throughMs) ? bin.windows.nextMs() - 1 : throughMs;
         coldRehearsals = bin.agenda.loadAhead(lastMs, limit) ? 0 : 1;
@@ -217,7 +217,7 @@ final class DueRunner {
                 rehearse(bin, moment, index, isFirst);
             }
         });
-        step.isRehearsal = false;
+        frame.isRehearsal = false;
         return new Rehearsed(seen, rehearsals, coldRehearsals);
     }
 
@@ -233,7 +233,7 @@ final class DueRunner {
             return;
         }
         rehearsals++;
-        if (step.isCold) {
+        if (frame.isCold) {
             coldRehearsals++;
         } else {
             moment.setRehearsed(index);
@@ -288,13 +288,13 @@ final class DueRunner {
                 return false;
             }
             long timer = moment.firstWaiting(prefix);
-            step.passesRows = bin.windows.nextMs() <= moment.timeMs;
+            frame.passesRows = bin.windows.nextMs() <= moment.timeMs;
             try {
                 if (!fire(bin, moment, timer, kept)) {
                     return false;
                 }
             } finally {
-                step.passesRows = false;
+                frame.passesRows = false;
             }
             bin.agenda.keepEarlyOutput(moment, timer, kept.toArray());
         }

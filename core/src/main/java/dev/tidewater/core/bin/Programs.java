@@ -21,7 +21,7 @@ final class Programs {
             @Nullable Partitioning partitioning,
             Graph loaded) {}
 
-    final Step step = new Step();
+    final Frame frame = new Frame();
     final Suspects suspects;
     private final int stage;
     private final boolean[] timedChannels;
@@ -31,7 +31,7 @@ final class Programs {
     private Timed[] versions = {};
 
     Programs(Layout first, Stage stage, int lane) {
-        this.suspects = new Suspects(stage, lane, step);
+        this.suspects = new Suspects(stage, lane, frame);
         this.stage = stage.index();
         this.timedChannels = new boolean[stage.channels().size()];
         add(JobVersion.FIRST, Long.MIN_VALUE, first, first.graph());
@@ -69,7 +69,7 @@ final class Programs {
     }
 
     void add(int number, long fromMs, Layout layout, Graph loaded) {
-        Program program = new Program(number, layout, layout.stage(stage), step, suspects);
+        Program program = new Program(number, layout, layout.stage(stage), frame, suspects);
         versions = Stream.concat(
                         Arrays.stream(versions),
                         Stream.of(
@@ -77,7 +77,7 @@ final class Programs {
                 .sorted(Comparator.comparingInt(Timed::number).reversed())
                 .toArray(Timed[]::new);
         isSealing &= program.isSealing();
-        areWindowsApart &= program.windows().allMatch(WindowOperator::isApart);
+        areWindowsApart &= program.areWindowsApart();
         for (int channel = 0; channel < timedChannels.length; channel++) {
             timedChannels[channel] |= program.isTimed(channel);
         }

@@ -62,7 +62,7 @@ public final class Suspects {
 
     private final Stage stage;
     private final int lane;
-    private final Step step;
+    private final Frame frame;
     private final ByteWriter cause = new ByteWriter();
     private final Map<InputId, Suspect> waiting = new LinkedHashMap<>();
     private final Map<InputId, Decision> rejected = new HashMap<>();
@@ -81,15 +81,15 @@ public final class Suspects {
     /// Whether the last failure took little time and memory.
     private boolean wasCheap;
 
-    Suspects(Stage stage, int lane, Step step) {
+    Suspects(Stage stage, int lane, Frame frame) {
         this.stage = stage;
         this.lane = lane;
-        this.step = step;
+        this.frame = frame;
     }
 
-    /// Whether the step that has begun may be one of these inputs. If so it has to go through [#run].
+    /// Whether the frame that has begun may be one of these inputs. If so it has to go through [#run].
     boolean mayInclude() {
-        return step.timeMs <= latestMs && step.timeMs <= latestByBin.getOrDefault(binOfStep(), Long.MIN_VALUE);
+        return frame.timeMs <= latestMs && frame.timeMs <= latestByBin.getOrDefault(binOfFrame(), Long.MIN_VALUE);
     }
 
     /// The same for any input of a time.
@@ -97,27 +97,27 @@ public final class Suspects {
         return timeMs <= latestMs;
     }
 
-    /// Runs the step that has begun, unless it waits or is rejected. Returns why it is rejected, or null.
+    /// Runs the frame that has begun, unless it waits or is rejected. Returns why it is rejected, or null.
     @Nullable
     String run(Runnable call) {
-        if (step.isRehearsal) {
+        if (frame.isRehearsal) {
             return null; // It has no true time or cause to be known by, and may be one that never ends.
         }
-        InputId id = idOfStep();
+        InputId id = idOfFrame();
         Decision decision = rejected.get(id);
         if (decision != null) {
-            decision.metBy = new WeakReference<>(step.cells.bin());
-            return step.refuse(RejectReason.BROKE_JOB, decision.reason);
+            decision.metBy = new WeakReference<>(frame.cells.bin());
+            return frame.refuse(RejectReason.BROKE_JOB, decision.reason);
         }
         Suspect suspect = waiting.get(id);
         if (suspect == null) {
             return meet(id, call);
         }
-        if (!suspect.isRetryDue || !step.guard.takeTurn()) {
+        if (!suspect.isRetryDue || !frame.guard.takeTurn()) {
             return holdUp(suspect);
         }
         Failure failure = retry(suspect, call);
-        if (!step.isCold) {
+        if (!frame.isCold) {
             suspect.isRetryDue = false;
             if (failure == null || failure.kind() == Failure.Kind.CERTAIN) {
                 waiting.remove(id);
@@ -135,8 +135,8 @@ public final class Suspects {
         if (stuck != null && stuck.hang() != null) {
             return conclude(stuck.hang());
         }
-        String rejection = judge(step.guard.run(call), call);
-        if (stuck != null && !step.isCold) {
+        String rejection = judge(frame.guard.run(call), call);
+        if (stuck != null && !frame.isCold) {
             passed.add(id);
         }
         return rejection;
@@ -145,87 +145,88 @@ public final class Suspects {
     /// A stuck input waits for its cold cells, since it may have hung in a loop that catches what abandons a call.
     private @Nullable Failure retry(Suspect suspect, Runnable call) {
         attemptUnderWay = suspect.attempt;
-        step.waitsForCells = suspect.isStuck();
-        try (LoneTry _ = suspect.isStuck() ? LoneTry.begin(step.guard) : null) {
+        frame.waitsForCells = suspect.isStuck();
+        try (LoneTry _ = suspect.isStuck() ? LoneTry.begin(frame.guard) : null) {
             if (suspect.isStuck()) {
-                step.guard.noteEarlierTasks();
+                frame.guard.noteEarlierTasks();
             }
-            return Failure.ofGenerous(suspect.retryTime, step.guard, afresh(call));
+            return Failure.ofGenerous(suspect.retryTime, frame.guard, afresh(call));
         } finally {
-            step.waitsForCells = false;
+            frame.waitsForCells = false;
             attemptUnderWay = 0;
-            step.guard.endTurn();
+            frame.guard.endTurn();
         }
     }
 
-    /// Takes what the step's first call threw, or null. Returns why it is rejected, or null.
+    /// Takes what the frame's first call threw, or null. Returns why it is rejected, or null.
     @Nullable
     String judge(@Nullable Throwable thrown, Runnable call) {
         if (thrown instanceof LimitExceeded || thrown instanceof OutOfMemoryError) {
-            step.release();
-            if (step.isRehearsal) {
-                watch(binOfStep(), step.timeMs + UNREHEARSED_MS);
+            frame.release();
+            if (frame.isRehearsal) {
+                watch(binOfFrame(), frame.timeMs + UNREHEARSED_MS);
             }
         }
-        boolean counts = thrown != null && !step.isCold && !step.isRehearsal && step.failure == null;
-        return conclude(counts ? Failure.of(thrown, step.guard, afresh(call)) : null);
+        boolean counts = thrown != null && !frame.isCold && !frame.isRehearsal && frame.failure == null;
+        return conclude(counts ? Failure.of(thrown, frame.guard, afresh(call)) : null);
     }
 
     private Runnable afresh(Runnable call) {
         return () -> {
-            step.undo();
+            frame.undo();
             call.run();
         };
     }
 
     private @Nullable String conclude(@Nullable Failure failure) {
-        if (step.failure != null) {
-            throw step.failure;
+        if (frame.failure != null) {
+            throw frame.failure;
         }
-        if (failure == null || step.isCold) {
+        if (failure == null || frame.isCold) {
             return null;
         }
         if (failure.kind() == Failure.Kind.CERTAIN) {
             return failure.reason();
         }
         if (SchemaAwaited.isIn(failure.thrown())) {
-            step.isCold = true;
+            frame.isCold = true;
             return null;
         }
-        step.release();
+        frame.release();
         hasNew = true;
         wasCheap = failure.kind() == Failure.Kind.LIKELY
                 && !(failure.thrown() instanceof LimitExceeded || failure.thrown() instanceof VirtualMachineError);
-        Suspect suspect = waiting.computeIfAbsent(idOfStep(), _ -> suspectOfStep(cause.toArray(), failure));
+        Suspect suspect = waiting.computeIfAbsent(idOfFrame(), _ -> suspectOfFrame(cause.toArray(), failure));
         passed.remove(suspect.id);
         suspect.failure = failure;
-        watch(suspect.bin, step.timeMs);
+        watch(suspect.bin, frame.timeMs);
         return holdUp(suspect);
     }
 
-    private Suspect suspectOfStep(byte[] itsCause, Failure failure) {
-        InputId id = InputId.of(step.timeMs, itsCause);
-        return new Suspect(stage.index(), binOfStep(), id, itsCause, step.keyBytes.toArray(), step.isOfAgenda, failure);
+    private Suspect suspectOfFrame(byte[] itsCause, Failure failure) {
+        InputId id = InputId.of(frame.timeMs, itsCause);
+        return new Suspect(
+                stage.index(), binOfFrame(), id, itsCause, frame.keyBytes.toArray(), frame.isOfAgenda, failure);
     }
 
     /// An input that is passing its key's timers or rows waits for its turn, since they must be decided before it.
     private @Nullable String holdUp(Suspect suspect) {
-        if (!step.ignoresTimers && !step.passesRows) {
-            suspect.metBy = step.cells.bin();
+        if (!frame.ignoresTimers && !frame.passesRows) {
+            suspect.metBy = frame.cells.bin();
         }
-        step.ignoresTimers = false;
-        step.isCold = true;
+        frame.ignoresTimers = false;
+        frame.isCold = true;
         return null;
     }
 
-    private InputId idOfStep() {
+    private InputId idOfFrame() {
         cause.truncate(0);
-        step.cause.accept(cause);
-        return InputId.of(step.timeMs, cause.toArray());
+        frame.cause.accept(cause);
+        return InputId.of(frame.timeMs, cause.toArray());
     }
 
-    private int binOfStep() {
-        Slice key = step.keyBytes;
+    private int binOfFrame() {
+        Slice key = frame.keyBytes;
         int hash = KeyHash.of(key.array(), key.offset(), key.length());
         return stage.laneOf(hash) == lane ? stage.binOf(hash) : Stage.HOUSEKEEPING_BIN;
     }
@@ -278,20 +279,20 @@ public final class Suspects {
         return passed.contains(input);
     }
 
-    /// The call that has hung, if it is in this lane's step. It only reads, since another thread may call it.
+    /// The call that has hung, if it is in this lane's frame. It only reads, since another thread may call it.
     public @Nullable Running describe(Failure hang) {
-        long call = step.call;
-        if (!step.guard.isIn(call)) {
+        long call = frame.call;
+        if (!frame.guard.isIn(call)) {
             return null;
         }
         Suspect input = null;
-        if (!step.isRehearsal && !step.isInspection) {
+        if (!frame.isRehearsal && !frame.isInspection) {
             ByteWriter itsCause = new ByteWriter();
-            step.cause.accept(itsCause);
-            input = suspectOfStep(itsCause.toArray(), hang);
+            frame.cause.accept(itsCause);
+            input = suspectOfFrame(itsCause.toArray(), hang);
         }
-        Running running = new Running(binOfStep(), step.timeMs, input, attemptUnderWay);
-        return step.guard.isIn(call) ? running : null;
+        Running running = new Running(binOfFrame(), frame.timeMs, input, attemptUnderWay);
+        return frame.guard.isIn(call) ? running : null;
     }
 
     /// Whether an input has failed since the last search for more, in a way that makes another search worth its cost.

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /// Closes the rows of sealed [WindowTable]s. Each is an input of its own, with the cause and the turn that its timer
 /// would have, so no result shows whether a window had a row or a cell.
 ///
-/// Rows that feed no keyed function touch no state. So a table's rows share one step, and only their outputs are
+/// Rows that feed no keyed function touch no state. So a table's rows share one frame, and only their outputs are
 /// committed, until one fails. Each is still a call of its own to the guard, which can so name a row that hangs.
 /// Such rows can also be rehearsed before their time, and then close from their [Draft].
 final class WindowCloser {
@@ -23,7 +23,7 @@ final class WindowCloser {
 
     private final int stage;
     private final Programs programs;
-    private final Step step;
+    private final Frame frame;
     private final Committer committer;
     private final Slice key = new Slice();
     private final Slice total = new Slice();
@@ -40,7 +40,7 @@ final class WindowCloser {
         this.stage = stage;
         this.programs = programs;
         this.program = programs.at(Long.MAX_VALUE);
-        this.step = programs.step;
+        this.frame = programs.frame;
         this.committer = committer;
     }
 
@@ -57,10 +57,10 @@ final class WindowCloser {
                 continue;
             }
             String rejection = table.equals(begun) ? runNext(table, table.head()) : run(bin, table, table.head());
-            if (isApart && rejection == null && !step.isCold) {
-                step.profiler.onCommit();
+            if (isApart && rejection == null && !frame.isCold) {
+                frame.profiler.onCommit();
                 committer.commitOutputs(bin, null);
-                step.profiler.end(step.keyHash);
+                frame.profiler.end(frame.keyHash);
                 begun = table;
             } else if ((rejection == null || keepTotal(bin)) && committer.finishTimer(bin, rejection, NO_VALUE, null)) {
                 begun = null;
@@ -91,12 +91,12 @@ final class WindowCloser {
         Draft draft = table.draft != null ? table.draft : beginDraft(table);
         draft.isEnded |= !draft.program.equals(programs.at(table.window.closingMs()));
         int done = 0;
-        step.isRehearsal = true;
+        frame.isRehearsal = true;
         while (!draft.isEnded && done < limit && (done == 0 || hasTime.getAsBoolean())) {
             int row = table.sortedRow(draft.next++);
             draft.isEnded = row < 0 || (!table.isRemoved(row) && !addRow(bin, table, draft, row, done++ == 0));
         }
-        step.isRehearsal = false;
+        frame.isRehearsal = false;
         Buffers.trim(drafted);
         return Math.max(done, 1);
     }
@@ -112,8 +112,8 @@ final class WindowCloser {
     }
 
     /// Returns false if the row fails, or the draft has no room for it.
-    private boolean addRow(Bin bin, WindowTable table, Draft draft, int row, boolean isFirstOfStep) {
-        if (isFirstOfStep) {
+    private boolean addRow(Bin bin, WindowTable table, Draft draft, int row, boolean isFirstOfFrame) {
+        if (isFirstOfFrame) {
             begin(bin, table, row);
         } else {
             goOnWith(table, row);
@@ -174,25 +174,25 @@ final class WindowCloser {
 
     private void begin(Bin bin, WindowTable table, int row) {
         window = table.window;
-        step.begin(bin, window.closingMs(), table.key(row, key));
-        step.cause = cause;
+        frame.begin(bin, window.closingMs(), table.key(row, key));
+        frame.cause = cause;
         program = programs.at(window.closingMs());
         closing = program.closingOf(window, table.total(row, total));
         isApart = program.closesApart(window.node());
     }
 
-    /// The same within the step of an earlier row of the table, which had no effects but outputs.
+    /// The same within the frame of an earlier row of the table, which had no effects but outputs.
     private @Nullable String runNext(WindowTable table, int row) {
         goOnWith(table, row);
         return program.run(closing);
     }
 
     private void goOnWith(WindowTable table, int row) {
-        step.goOnWith(table.key(row, key));
+        frame.goOnWith(table.key(row, key));
         table.total(row, total);
     }
 
     private void writeCause(ByteWriter out) {
-        Entries.writeTimerCause(out, stage, step.keyBytes, window.node(), window.startMs());
+        Entries.writeTimerCause(out, stage, frame.keyBytes, window.node(), window.startMs());
     }
 }

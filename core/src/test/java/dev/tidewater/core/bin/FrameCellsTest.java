@@ -11,12 +11,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class StepCellsTest {
+class FrameCellsTest {
     private static final int VALUE_BYTES = 1000;
     private static final int STATE = 7;
 
     private final MapCells stored = new MapCells();
-    private final StepCells cells = new StepCells(Guard.ofThisThread());
+    private final FrameCells cells = new FrameCells(Guard.ofThisThread());
 
     @BeforeEach
     void begin() {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// A cell's name is its state's number, the key with its length, and for a map the entry. The key is written once for
 /// the input, and a write to the cell that was read last needs no name at all.
-final class StepCells {
+final class FrameCells {
     /// An input that reads more than this leaves what it has read to the collector.
     private static final int MAX_FOUND_BYTES = 1 << 20;
 
@@ -65,7 +65,7 @@ final class StepCells {
 
     private int place;
 
-    StepCells(Guard guard) {
+    FrameCells(Guard guard) {
         this.room = new ChangeRoom(guard);
     }
 

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /// A key's rows of [WindowTables] as one input sees them: the bin's, under the input's own changes, which wait for
 /// [#commit].
-final class StepWindows {
+final class FrameWindows {
     /// Every checkpoint holds every row, but only the cells that have changed. So a window that stays open for longer
     /// than this gets a row only while that takes about what its timer would, which every checkpoint holds too.
     private static final long LONG_LIFE_MS = 5 * 60_000;
@@ -55,7 +55,7 @@ final class StepWindows {
     private int current;
 
     /// @param key views each input's in turn
-    StepWindows(Guard guard, Slice key) {
+    FrameWindows(Guard guard, Slice key) {
         this.room = new ChangeRoom(guard);
         this.key = key;
     }
@@ -105,7 +105,7 @@ final class StepWindows {
 
     /// The place of a window's change, or [#count] if it has none.
     private int placeOf(int node, long startMs) {
-        if (count <= StepCells.FEW_WRITES) {
+        if (count <= FrameCells.FEW_WRITES) {
             int at = 0;
             while (at < count && !changes[at].isOf(node, startMs)) {
                 at++;

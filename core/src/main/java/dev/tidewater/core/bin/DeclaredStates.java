@@ -1,0 +1,113 @@
+package dev.tidewater.core.bin;
+
+import dev.tidewater.api.Context;
+import dev.tidewater.api.State;
+import dev.tidewater.api.ValueState;
+import dev.tidewater.api.graph.ExpiringStates;
+import dev.tidewater.api.graph.Graph;
+import dev.tidewater.api.graph.Node;
+import dev.tidewater.api.guard.Failure;
+import dev.tidewater.api.guard.Guard;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/// The states of one keyed function, with the numbers that their cells' names begin with.
+final class DeclaredStates {
+    private static final Duration SHOWING_TIME = Duration.ofSeconds(1);
+
+    private final Node.Keyed node;
+    private final State[] states;
+    /// The same, and a null. A search that ends at that is far shorter in machine code than one which counts.
+    private final @Nullable State[] declared;
+
+    private final int[] stateNumbers;
+
+    DeclaredStates(Graph graph, Node.Keyed node) {
+        this.node = node;
+        this.states = node.function().states().toArray(State[]::new);
+        this.declared = Arrays.copyOf(states, states.length + 1);
+        this.stateNumbers = Arrays.stream(states)
+                .mapToInt(state -> CellNames.stateNumber(graph, node, state))
+                .toArray();
+    }
+
+    /// Null beyond the last.
+    @Nullable
+    State at(int index) {
+        return index < states.length ? states[index] : null;
+    }
+
+    /// 0 beyond the last.
+    int numberAt(int index) {
+        return index < states.length ? stateNumbers[index] : 0;
+    }
+
+    private String nameOf(State state) {
+        return node.name() + "/" + state.name();
+    }
+
+    /// Adds this function's states to those of the stage, refusing one whose number is taken.
+    void claimNumbers(Map<Integer, String> taken) {
+        for (int i = 0; i < states.length; i++) {
+            String other = taken.put(stateNumbers[i], nameOf(states[i]));
+            if (other != null) {
+                throw new IllegalArgumentException(
+                        "state " + nameOf(states[i]) + " has the same hash as " + other + "; rename it");
+            }
+        }
+    }
+
+    /// Adds the key's value states to `into`, as text.
+    void describe(Context<Object, Object> context, Map<String, String> into) {
+        if (node.function() instanceof ExpiringStates expiring) {
+            describe(expiring.declared(), expiring.viewOf(context), into);
+        } else {
+            describe(List.of(states), context, into);
+        }
+    }
+
+    private void describe(List<State> shown, Context<Object, Object> view, Map<String, String> into) {
+        for (State state : shown) {
+            Object value = state instanceof ValueState<?> single ? view.get(single) : null;
+            if (value != null) {
+                into.put(
+                        nameOf(state),
+                        value instanceof byte[] bytes ? HexFormat.of().formatHex(bytes) : textOf(value));
+            }
+        }
+    }
+
+    /// A `toString` that does not end is no input, so nothing would keep it from restarting the worker each time.
+    private static String textOf(Object value) {
+        StringBuilder text = new StringBuilder();
+        Throwable thrown = Guard.runToShow(SHOWING_TIME, () -> text.append(value));
+        if (thrown != null) {
+            throw new IllegalStateException(
+                    "a value's toString failed: " + new Failure(Failure.Kind.CERTAIN, thrown).reason());
+        }
+        return text.toString();
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    int numberOf(State state) {
+        int i = 0;
+        while (declared[i] != state && declared[i] != null) {
+            i++;
+        }
+        return i < stateNumbers.length ? stateNumbers[i] : numberByName(state);
+    }
+
+    private int numberByName(State state) {
+        String name = state.name();
+        for (int i = 0; i < states.length; i++) {
+            if (states[i].name().equals(name)) {
+                return stateNumbers[i];
+            }
+        }
+        throw new IllegalArgumentException("state " + nameOf(state) + " is not among the function's states()");
+    }
+}

@@ -1,0 +1,57 @@
+package dev.tidewater.node;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/// Tells a node's JIT compiler where to cut the hot paths. It changes no result; see `journal/blocks-and-links.md`.
+public final class CompilerAdvice {
+    private static final List<String> APART = List.of(
+            // Inlined whole, the path of a request to Kafka takes seconds to compile, again and again.
+            "kafka.Producer::*",
+            "kafka.Connection::*",
+            // So do these, which run only once for many events.
+            "kafka.Fetcher::*",
+            "core.worker.cursor.Cursors::*",
+            "core.worker.lane.*::*",
+            "core.worker.checkpoint.*::*",
+            "core.bin.Sorting::*",
+            // Each caller would get a copy of an event's whole path, and each rare case would discard them all.
+            "core.bin.BinRunner::apply",
+            "core.bin.FrameWindows::keep",
+            "state.cache.CachedBin::put",
+            // A move takes branches here that were never taken. Inlined, that would discard an event's whole path.
+            "core.worker.holding.Holding::accept",
+            // The compiler inlines only so much into one method, and what comes last is left to allocate. So each
+            // function, window and codec is a method of its own, with the engine's work outside.
+            "core.bin.RootLink*::decodeAndPass",
+            "core.bin.KeyedLink*::accept",
+            "core.bin.WindowLink*::accept",
+            "core.bin.SinkLink*::accept",
+            "core.bin.SendLink*::accept",
+            "core.bin.Frame::read",
+            "core.bin.FrameWindows::find",
+            "core.bin.Committer::finish");
+
+    /// Only within their callers do these know their states and codecs, and only there can their objects be left out.
+    private static final List<String> INLINED = List.of(
+            "core.bin.KeyedLink*::get",
+            "core.bin.KeyedLink*::put",
+            "core.bin.KeyedLink*::emit",
+            "core.bin.KeyedLink*::numberOf",
+            "core.bin.WindowLink*::total",
+            "core.bin.WindowLink*::update",
+            "core.bin.ForkLink*::accept",
+            "core.bin.TransformLink*::accept",
+            "api.FixedWindowing$Adding::add");
+
+    public static final List<String> FLAGS = Stream.of(
+                    Stream.of("quiet"),
+                    APART.stream().map("dontinline,dev.tidewater."::concat),
+                    INLINED.stream().map("inline,dev.tidewater."::concat),
+                    // Timers come in rare crowds, and must be fast from the first.
+                    Stream.of("CompileThresholdScaling,dev.tidewater.core.bin.*::*,0.1"))
+            .flatMap(commands -> commands.map("-XX:CompileCommand="::concat))
+            .toList();
+
+    private CompilerAdvice() {}
+}
