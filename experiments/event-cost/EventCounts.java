@@ -28,7 +28,7 @@ public final class EventCounts {
 
     public static void main(String[] args) throws Exception {
         LongUnaryOperator stage = EventCost.setUp(new String[] {args[0], "4", "256"}, Counted::new);
-        stage.applyAsLong(100_000);
+        stage.applyAsLong(600_000);
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         lookups = 0;
         long before = threads.getCurrentThreadAllocatedBytes();

@@ -20,6 +20,11 @@ public abstract class ForwardingReader implements LogReader {
     }
 
     @Override
+    public void advance(int count) {
+        records.advance(count);
+    }
+
+    @Override
     public long position() {
         return records.position();
     }

@@ -258,6 +258,12 @@ public final class Intake {
         return Outcome.BUFFERED;
     }
 
+    /// Whether the plain events of an [EventBlock] can go straight to the [BinRunner] at a time. A block has no
+    /// envelopes, which a job may read, and which an event keeps while it waits for its source.
+    public boolean takesBlocksAt(long timeMs) {
+        return !runner.readsEnvelopesAt(timeMs) && !runner.awaitsSourceAt(timeMs);
+    }
+
     private boolean runs(Bin bin, InputRecord record, long timeMs) {
         return record.isOwnEvent() && fateOf(bin, record, timeMs) == Fate.RUNS;
     }

@@ -168,6 +168,12 @@ public final class LaneInput {
         return !(mayBeOrder || isBeyondCut || mayBeFencedOff || mayBeginToWait || record.isVoid);
     }
 
+    /// Whether a plain event gets the time and treatment of one just before it with the same stamp. After a loss, and
+    /// up to a resize's splice, its offset can matter too.
+    boolean treatsLikeNeighbour(long offset, long neighbourOffset) {
+        return !hasLosses && splice.isBefore(offset) == splice.isBefore(neighbourOffset);
+    }
+
     /// Gives back the memory that large inputs have made its buffers take. No input may be under way.
     public void trim() {
         runner.trim();

@@ -6,6 +6,7 @@ import dev.tidewater.core.bin.AgendaBudget;
 import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.bin.MapCells;
 import dev.tidewater.core.bin.Output;
+import dev.tidewater.core.input.EventBlock;
 import dev.tidewater.core.input.LaneInput;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Rewinds;
@@ -46,6 +47,9 @@ public final class LaneRig {
     final WriterContext context;
     final Outlet outlet;
     public final Cursor cursor;
+    /// That of the first cursor.
+    public final LaneInput input;
+
     final MemoryLog log;
     /// What every clock says. The lane's records are old unless a test brings this near their times.
     public long nowMs = 1_000_000;
@@ -87,22 +91,28 @@ public final class LaneRig {
                 new TimeAccount(clock),
                 new AgendaBudget(agendaBytes),
                 new OutputBudget(Long.MAX_VALUE),
-                new WriterTime(new Writer(1, "worker", 0), clock, log));
+                new WriterTime(new Writer(1, "worker", 0), clock, log),
+                new EventBlock());
         outlet = new Outlet(log, layout, LANE, _ -> false);
-        cursor = newCursor();
+        input = newInput();
+        cursor = newCursor(input);
     }
 
     /// Another one, at the lane's start.
     public Cursor newCursor() {
+        return newCursor(newInput());
+    }
+
+    private Cursor newCursor(LaneInput itsInput) {
         Checkpoint start = new Checkpoint(CheckpointId.ORIGIN, 0, 0, List.of(), List.of());
-        return new Cursor(context, LANE, newInput(), (_, _) -> {}, start);
+        return new Cursor(context, LANE, itsInput, (_, _) -> {}, start);
     }
 
     public void append(long timeMs, byte[] key) {
         append(timeMs, key, new byte[0]);
     }
 
-    void append(long timeMs, byte[] key, byte[] value) {
+    public void append(long timeMs, byte @Nullable [] key, byte[] value) {
         events.add(new MemoryLog.Stored(events.size(), timeMs, Slice.of(key), Slice.of(value), Map.of()));
     }
 

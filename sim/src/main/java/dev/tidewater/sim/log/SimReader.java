@@ -154,9 +154,10 @@ final class SimReader implements LogReader {
 
     @Override
     public void preview(int limit, Consumer<LogRecord> visitor) {
+        view.spoil();
         for (int index = next; index < fetchedIndex && index - next < limit; index++) {
             if (!partition.isAborted(records.get(index))) {
-                visitor.accept(view.show(records.get(index)));
+                visitor.accept(new RecordView().show(records.get(index)));
             }
         }
     }

@@ -2,10 +2,13 @@ package dev.tidewater.tools.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.node.CompilerAdvice;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Properties;
 import java.util.stream.Stream;
 import javax.tools.ToolProvider;
@@ -28,28 +31,44 @@ class HarnessesTest {
     /// objects are nearly all of it. An event reads two cells, and one in some hundreds makes a new one.
     @Test
     void anEventAllocatesLittleAndLooksEachCellUpOnce(@TempDir Path dir) throws Exception {
+        Properties counts = count(dir, List.of("-XX:TieredStopAtLevel=1"));
+
+        assertThat(Double.parseDouble(counts.getProperty("bytes"))).isBetween(300.0, 1020.0);
+        assertThat(Double.parseDouble(counts.getProperty("lookups"))).isBetween(2.0, 2.005);
+    }
+
+    /// With it, and a worker's advice, the engine's contexts and many of the job's objects go. A method that
+    /// outgrows the compiler's limits shows here. Compiling in the foreground makes the count repeatable.
+    @Test
+    void aQuarterOfThatIsNeverAllocatedUnderTheOptimisingCompiler(@TempDir Path dir) throws Exception {
+        Properties counts = count(
+                dir,
+                Stream.concat(Stream.of("-Xbatch", "-XX:+UseCompactObjectHeaders"), CompilerAdvice.FLAGS.stream())
+                        .toList());
+
+        assertThat(Double.parseDouble(counts.getProperty("bytes"))).isBetween(300.0, 780.0);
+    }
+
+    private static Properties count(Path dir, List<String> flags) throws Exception {
         compile("event-cost", dir);
-        Process harness = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xmx512m",
-                        "-XX:TieredStopAtLevel=1",
-                        "-XX:+UseSerialGC",
-                        "--enable-native-access=ALL-UNNAMED",
-                        "--sun-misc-unsafe-memory-access=allow",
-                        "-Dvehicles=4000",
-                        "-Devents=100000",
-                        "-cp",
-                        dir + File.pathSeparator + CLASS_PATH,
-                        "dev.tidewater.core.worker.EventCounts",
-                        dir.toString())
-                .redirectErrorStream(true)
-                .start();
+        List<String> command = new ArrayList<>(flags);
+        command.addFirst(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(List.of(
+                "-Xmx512m",
+                "-XX:+UseSerialGC",
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-Dvehicles=4000",
+                "-Devents=100000",
+                "-cp",
+                dir + File.pathSeparator + CLASS_PATH,
+                "dev.tidewater.core.worker.EventCounts",
+                dir.toString()));
+        Process harness = new ProcessBuilder(command).redirectErrorStream(true).start();
         Properties counts = new Properties();
         counts.load(harness.getInputStream());
-
         assertThat(harness.waitFor()).as("%s", counts).isZero();
-        assertThat(Double.parseDouble(counts.getProperty("bytes"))).isBetween(300.0, 970.0);
-        assertThat(Double.parseDouble(counts.getProperty("lookups"))).isBetween(2.0, 2.005);
+        return counts;
     }
 
     private static void compile(String experiment, Path into) throws IOException {

@@ -1,6 +1,7 @@
 package dev.tidewater.core.worker.context;
 
 import dev.tidewater.core.bin.AgendaBudget;
+import dev.tidewater.core.input.EventBlock;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Layout;
@@ -28,7 +29,8 @@ public record WriterContext(
         TimeAccount account,
         AgendaBudget agendas,
         OutputBudget unacknowledged,
-        WriterTime time) {
+        WriterTime time,
+        EventBlock block) {
     /// With the budgets that the settings give.
     public WriterContext(
             Writer writer,
@@ -55,7 +57,8 @@ public record WriterContext(
                 account,
                 new AgendaBudget(settings.agendaBytes()),
                 new OutputBudget(settings.backlogBytes()),
-                new WriterTime(writer, clock, log));
+                new WriterTime(writer, clock, log),
+                new EventBlock());
     }
 
     /// Leaves it an even part of each budget, since every layout has a writer in the same heap.

@@ -1,63 +1,94 @@
 package dev.tidewater.core.worker.cursor;
 
+import dev.tidewater.core.input.EventBlock;
+import dev.tidewater.core.input.LaneInput;
 import dev.tidewater.core.log.LogReader;
-import dev.tidewater.core.log.LogRecord;
-import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.state.Prefetcher;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
+import dev.tidewater.core.worker.holding.Holding;
 
-/// Tells a [Prefetcher] the keys of a source's next records, a few at a time.
-final class Lookahead implements Consumer<LogRecord> {
+/// Keeps a source's next records in an [EventBlock], and tells a [Prefetcher] their keys, a few at a time.
+final class Lookahead {
     static final int MAX_RECORDS = 1024;
-
     private static final int USUAL_RECORDS = 4 * Prefetcher.MAX_EXPECTED;
 
+    private final LaneInput input;
+    private final EventBlock block;
+    private final CursorMembers members;
     private final Prefetcher prefetcher;
-    private final Predicate<LogRecord> isHeld;
-    private final int[] keyHashes = new int[MAX_RECORDS];
-    private final long[] offsets = new long[MAX_RECORDS];
-    private int count;
-    private int told;
-    private long seenThrough = Offsets.BEFORE_ALL;
+    private final int usualRecords;
+    private final int[] keyHashes = new int[Prefetcher.MAX_EXPECTED];
 
-    /// `isHeld` says whether a record will be applied, and not passed over.
-    Lookahead(Prefetcher prefetcher, Predicate<LogRecord> isHeld) {
+    /// The block's record that it has come to, and the first whose key it has not told.
+    private int place;
+
+    private int told;
+    private int done;
+
+    Lookahead(LaneInput input, EventBlock block, CursorMembers members, Prefetcher prefetcher, int sliceItems) {
+        this.input = input;
+        this.block = block;
+        this.members = members;
         this.prefetcher = prefetcher;
-        this.isHeld = isHeld;
+        this.usualRecords = Math.min(USUAL_RECORDS, 4 * sliceItems);
     }
 
     /// Prepares for the reader's next record. Call [LogReader#peek] afterwards.
     void keepAhead(LogReader records) {
-        if (records.position() > seenThrough) {
-            scan(records, USUAL_RECORDS);
+        if (block.count() == 0 || records.position() > block.offset(block.count() - 1)) {
+            scan(records, usualRecords);
         }
         reach(records.position());
     }
 
-    /// Notes the keys of up to `limit` records, in place of those that it had.
+    /// Takes up to `limit` records, in place of those that it had.
     void scan(LogReader records, int limit) {
-        count = 0;
-        told = 0;
-        records.preview(limit, this);
+        block.fill(input, records, limit);
+        beginAt(0);
     }
 
-    /// Prepares for the scanned record at this offset.
-    void reach(long offset) {
-        if (told < count && offset >= offsets[told]) {
-            int next = Math.min(count - told, Prefetcher.MAX_EXPECTED);
-            prefetcher.expect(keyHashes, told, next);
-            told += next;
+    /// For a block that has just been filled, and of whose first so many records no bin has any left to apply.
+    void beginAt(int first) {
+        place = 0;
+        told = first;
+        done = first;
+    }
+
+    /// Whether a record of the block is among those.
+    boolean isDone(int index) {
+        return index < done;
+    }
+
+    /// Prepares for the first record from this offset on, and returns its place in the block.
+    int reach(long offset) {
+        while (place < block.count() && block.offset(place) < offset) {
+            place++;
+        }
+        reachPlace(place);
+        return place;
+    }
+
+    /// The same, given the place.
+    void reachPlace(int next) {
+        place = next;
+        if (next >= told && next < block.count()) {
+            tellFrom(next);
         }
     }
 
-    @Override
-    public void accept(LogRecord record) {
-        int hash = record.keyHash();
-        seenThrough = record.offset();
-        if (isHeld.test(record)) {
-            offsets[count] = seenThrough;
-            keyHashes[count++] = hash;
+    private void tellFrom(int first) {
+        int count = 0;
+        for (told = first; told < block.count() && count < keyHashes.length; told++) {
+            Holding holding = members.get(block.bin(told));
+            if (holding != null && !Detour.hasApplied(holding, block.offset(told))) {
+                keyHashes[count++] = block.keyHash(told);
+            }
         }
+        prefetcher.expect(keyHashes, 0, count);
+    }
+
+    /// Ends a slice of work, after which another cursor has the block.
+    void end() {
+        block.clear();
+        beginAt(0);
     }
 }

@@ -1,0 +1,250 @@
+package dev.tidewater.core.input;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.graph.Envelope;
+import dev.tidewater.core.bin.Entries;
+import dev.tidewater.core.bin.LaneEvent;
+import dev.tidewater.core.log.LogReader;
+import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.resize.Splice;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/// The next records of a lane, classified once and kept as numbers. The bytes stay where the reader has them.
+///
+/// A writer has one, which its cursors use in turn, each for one slice of work. As a [LaneEvent] it is the plain event
+/// that it was last moved to.
+public final class EventBlock implements LaneEvent {
+    /// Says how far bins may run ahead of their cursor.
+    public interface Dating {
+        /// The lane's time at a record, or [Long#MAX_VALUE] if nothing may be run from there on.
+        long timeAt(InputRecord record, long beforeMs);
+    }
+
+    private static final int WIDTH = 8;
+    private static final int KEY_AT = 0;
+    private static final int KEY_LENGTH = 1;
+    private static final int VALUE_AT = 2;
+    private static final int VALUE_LENGTH = 3;
+    private static final int KEY_HASH = 4;
+    private static final int BIN = 5;
+    /// From that of the first record.
+    private static final int OFFSET = 6;
+    /// The number of its [Stretch], above a bit that says whether it [#follows]. Negative unless it is plain.
+    private static final int STRETCH = 7;
+
+    private static final byte[] NONE = {};
+
+    /// Plain events that have one time and lie in the same arrays, as those of a batch do.
+    private static final class Stretch {
+        byte[] keys = NONE;
+        byte[] values = NONE;
+        long timeMs;
+    }
+
+    public final BinOrder byBin = new BinOrder();
+
+    private final Slice key = new Slice();
+    private final Slice value = new Slice();
+    private final Consumer<ByteWriter> cause = this::writeCause;
+    private final Consumer<LogRecord> adder = this::add;
+
+    private int[] fields = {};
+    private Stretch[] stretches = {};
+    private int stretchCount;
+    private int count;
+    private long firstOffset;
+    private int current;
+
+    private @Nullable LaneInput input;
+    private @Nullable InputRecord classified;
+    private @Nullable Dating dating;
+    /// While it is filled: the stamp of the last record if that was plain, and the lane's time there.
+    private long plainStampMs;
+
+    private long timeMs;
+    private int datedCount;
+
+    /// Replaces its records by up to `most` that the reader has fetched. Call [LogReader#peek] afterwards.
+    public void fill(LaneInput lane, LogReader records, int most) {
+        fill(lane, records, most, (_, _) -> Long.MAX_VALUE, Long.MAX_VALUE);
+    }
+
+    /// The same, and finds the lane's time at each record, for as many as may be run ahead of their cursor.
+    public void fill(LaneInput lane, LogReader records, int most, Dating times, long laneMs) {
+        clear();
+        input = lane;
+        classified = lane.newRecord();
+        dating = times;
+        timeMs = laneMs;
+        plainStampMs = Long.MIN_VALUE;
+        records.preview(most, adder);
+    }
+
+    /// Lets go of the reader's memory.
+    public void clear() {
+        for (int i = 0; i < stretchCount; i++) {
+            stretches[i].keys = NONE;
+            stretches[i].values = NONE;
+        }
+        key.set(NONE, 0, -1);
+        value.set(NONE, 0, -1);
+        input = null;
+        classified = null;
+        dating = null;
+        stretchCount = 0;
+        count = 0;
+        datedCount = 0;
+    }
+
+    private void add(LogRecord next) {
+        LaneInput lane = requireNonNull(input);
+        InputRecord record = lane.classify(next, requireNonNull(classified));
+        long offset = next.offset();
+        firstOffset = count == 0 ? offset : firstOffset;
+        if (offset - firstOffset > Integer.MAX_VALUE) {
+            return;
+        }
+        boolean isPlain = record.isPlain() && next.isStampedByBroker() && !record.isTooLarge();
+        long stampMs = next.timestampMs();
+        boolean follows = isPlain && stampMs == plainStampMs && lane.treatsLikeNeighbour(offset, offset(count - 1));
+        if (!follows && timeMs != Long.MAX_VALUE) {
+            timeMs = isPlain || record.isTick() ? requireNonNull(dating).timeAt(record, timeMs) : Long.MAX_VALUE;
+        }
+        plainStampMs = isPlain ? stampMs : Long.MIN_VALUE;
+        int at = count++ * WIDTH;
+        datedCount = timeMs == Long.MAX_VALUE ? datedCount : count;
+        if (at == fields.length) {
+            fields = Arrays.copyOf(fields, Math.max(16 * WIDTH, 2 * at));
+        }
+        Slice nextKey = next.key();
+        Slice nextValue = next.value();
+        int stretch = isPlain ? stretchOf(nextKey, nextValue, follows) << 1 | (follows ? 1 : 0) : -2;
+        int[] all = fields;
+        all[at + STRETCH] = stretch;
+        all[at + KEY_AT] = nextKey.offset();
+        all[at + KEY_LENGTH] = nextKey.length();
+        all[at + VALUE_AT] = nextValue.offset();
+        all[at + VALUE_LENGTH] = nextValue.length();
+        all[at + KEY_HASH] = next.keyHash();
+        all[at + BIN] = record.bin();
+        all[at + OFFSET] = (int) (offset - firstOffset);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private int stretchOf(Slice nextKey, Slice nextValue, boolean follows) {
+        if (follows) {
+            Stretch last = stretches[stretchCount - 1];
+            if (last.keys == nextKey.array() && last.values == nextValue.array()) {
+                return stretchCount - 1;
+            }
+        }
+        return addStretch(nextKey.array(), nextValue.array());
+    }
+
+    private int addStretch(byte[] keys, byte[] values) {
+        if (stretchCount == stretches.length) {
+            stretches = Arrays.copyOf(stretches, Math.max(4, 2 * stretchCount));
+            Arrays.setAll(stretches, i -> i < stretchCount ? stretches[i] : new Stretch());
+        }
+        Stretch stretch = stretches[stretchCount];
+        stretch.keys = keys;
+        stretch.values = values;
+        stretch.timeMs = timeMs;
+        return stretchCount++;
+    }
+
+    public int count() {
+        return count;
+    }
+
+    /// How many of the first records have a [#timeMs]. Each of those is a plain event or a tick.
+    public int datedCount() {
+        return datedCount;
+    }
+
+    public long offset(int index) {
+        return firstOffset + fields[index * WIDTH + OFFSET];
+    }
+
+    public int keyHash(int index) {
+        return fields[index * WIDTH + KEY_HASH];
+    }
+
+    public int bin(int index) {
+        return fields[index * WIDTH + BIN];
+    }
+
+    /// Whether a record [InputRecord#isPlain], has a broker's stamp, and is not too large to be run.
+    public boolean isPlain(int index) {
+        return fields[index * WIDTH + STRETCH] >= 0;
+    }
+
+    /// Whether it is plain and has the stamp of a plain event just before it, so that it changes nothing but its bin.
+    public boolean follows(int index) {
+        return (fields[index * WIDTH + STRETCH] & 1) != 0;
+    }
+
+    /// The lane's time at a plain event.
+    public long timeMs(int index) {
+        return stretches[fields[index * WIDTH + STRETCH] >> 1].timeMs;
+    }
+
+    /// Loads a plain event's bytes into the processor's cache. The result means nothing.
+    public int touch(int index) {
+        int at = index * WIDTH;
+        Stretch stretch = stretches[fields[at + STRETCH] >> 1];
+        int length = fields[at + VALUE_LENGTH];
+        return stretch.keys[fields[at + KEY_AT]]
+                + (length > 0 ? stretch.values[fields[at + VALUE_AT] + length - 1] : 0);
+    }
+
+    /// Makes it stand for a plain event.
+    public LaneEvent moveTo(int index) {
+        int[] all = fields;
+        int at = index * WIDTH;
+        Stretch stretch = stretches[all[at + STRETCH] >> 1];
+        key.set(stretch.keys, all[at + KEY_AT], all[at + KEY_LENGTH]);
+        value.set(stretch.values, all[at + VALUE_AT], all[at + VALUE_LENGTH]);
+        current = index;
+        return this;
+    }
+
+    @Override
+    public Slice key() {
+        return key;
+    }
+
+    @Override
+    public int keyHash() {
+        return keyHash(current);
+    }
+
+    @Override
+    public Slice value() {
+        return value;
+    }
+
+    @Override
+    public long offset() {
+        return offset(current);
+    }
+
+    @Override
+    public Consumer<ByteWriter> cause() {
+        return cause;
+    }
+
+    private void writeCause(ByteWriter out) {
+        Entries.writeEventCause(out, requireNonNull(input).splice.laneAt(offset()), Splice.inPartition(offset()));
+    }
+
+    @Override
+    public Envelope envelope() {
+        throw new IllegalStateException("a block has no envelopes; see Intake.takesBlocksAt");
+    }
+}
