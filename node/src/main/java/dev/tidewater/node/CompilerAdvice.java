@@ -19,6 +19,9 @@ public final class CompilerAdvice {
             "core.bin.BinRunner::apply",
             "core.bin.FrameWindows::keep",
             "state.cache.CachedBin::put",
+            "state.cache.CachedBin::makeWritable",
+            "core.bin.Frame::readByName",
+            "core.input.EventBlock::beginStretch",
             // A move takes branches here that were never taken. Inlined, that would discard an event's whole path.
             "core.worker.holding.Holding::accept",
             // The compiler inlines only so much into one method, and what comes last is left to allocate. So each
@@ -29,6 +32,13 @@ public final class CompilerAdvice {
             "core.bin.SinkLink*::accept",
             "core.bin.SendLink*::accept",
             "core.bin.Frame::read",
+            "core.bin.FrameCells::write",
+            "core.bin.FrameWindows::open",
+            "core.bin.Profiler::charge",
+            "core.bin.Profiler::start",
+            "core.bin.Profiler::keep",
+            "core.bin.WindowLink*::readCell",
+            "core.bin.*::dropReplaced",
             "core.bin.FrameWindows::find",
             "core.bin.Committer::finish");
 
@@ -40,16 +50,66 @@ public final class CompilerAdvice {
             "core.bin.KeyedLink*::numberOf",
             "core.bin.WindowLink*::total",
             "core.bin.WindowLink*::update",
+            "core.bin.WindowLink*::open",
+            "core.bin.WindowLink*::encode",
+            "core.bin.WindowLink*::decode",
+            "core.bin.RootLink*::decodeValue",
+            "core.bin.RootLink*::decodeKey",
+            "core.bin.BinRunner::begin",
             "core.bin.ForkLink*::accept",
             "core.bin.TransformLink*::accept",
-            "api.FixedWindowing$Adding::add");
+            "api.FixedWindowing$Adding::add",
+            "api.ProtobufRecordCodec::*",
+            "api.PlainFields::list",
+            "api.PlainFields::number",
+            "api.PlainFields::readShort",
+            "api.PlainFields::varint",
+            "api.PlainFields::varintsBefore",
+            "api.PlainFields::takes",
+            "api.PlainFields::shortVarint",
+            "api.NumberField::write",
+            "api.graph.Varints::put*",
+            // The way from a frame to its cells and rows, and back, is many small steps.
+            "core.bin.Frame::begin",
+            "core.bin.FrameCells::readForeseen",
+            "core.bin.FrameCells::commit",
+            "core.bin.FrameWindows::commit",
+            "core.bin.WindowIndex::find",
+            "core.bin.Committer::commit",
+            "core.bin.Committer::commitOutputs",
+            "core.bin.Committer::finishTimer",
+            "core.bin.Committer::produceOutputs",
+            "state.cache.CachedBin::getForeseen",
+            "state.cache.CachedBin::overwrite",
+            "state.memory.Cell::copyValueIfUsed",
+            "state.memory.Cell::copy",
+            "state.memory.Cell::setValue");
+
+    /// Timers come in rare crowds, and must be fast from the first. An event's own path must not be among these:
+    /// compiled early, its small methods are later too large to be inlined.
+    private static final List<String> EARLY = List.of(
+            "Agenda*",
+            "BoundedCover",
+            "Draft",
+            "Due*",
+            "Entries",
+            "HashChains",
+            "KeyTable",
+            "Moment",
+            "RecordOrder",
+            "Shelf",
+            "Sorting",
+            "TimerSet",
+            "WindowCloser",
+            "WindowTables",
+            "SendLink*",
+            "SinkLink*");
 
     public static final List<String> FLAGS = Stream.of(
                     Stream.of("quiet"),
                     APART.stream().map("dontinline,dev.tidewater."::concat),
                     INLINED.stream().map("inline,dev.tidewater."::concat),
-                    // Timers come in rare crowds, and must be fast from the first.
-                    Stream.of("CompileThresholdScaling,dev.tidewater.core.bin.*::*,0.1"))
+                    EARLY.stream().map("CompileThresholdScaling,dev.tidewater.core.bin.%s::*,0.1"::formatted))
             .flatMap(commands -> commands.map("-XX:CompileCommand="::concat))
             .toList();
 

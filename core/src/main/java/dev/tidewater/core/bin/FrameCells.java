@@ -3,6 +3,7 @@ package dev.tidewater.core.bin;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.guard.Guard;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.KeyHash;
@@ -17,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /// A key's cells as one input sees them: the bin's, under the input's own writes, which wait for [#commit].
 ///
-/// A cell's name is its state's number, the key with its length, and for a map the entry. The key is written once for
-/// the input, and a write to the cell that was read last needs no name at all.
+/// A cell's name is its state's number, the key with its length, and for a map the entry. A read that was foreseen,
+/// and a write to the cell that was read last, need no name at all.
 final class FrameCells {
     /// An input that reads more than this leaves what it has read to the collector.
     private static final int MAX_FOUND_BYTES = 1 << 20;
@@ -43,6 +44,10 @@ final class FrameCells {
     final Slice value = new Slice();
 
     private final ChangeRoom room;
+    private final Slice key;
+    /// Of the cell that is named.
+    private final ByteWriter entry = new ByteWriter();
+
     private final ByteWriter name = new ByteWriter();
     private final Slice nameBytes = new Slice();
     private final Slice content = new Slice();
@@ -57,15 +62,14 @@ final class FrameCells {
     private @Nullable WaitedCells waited;
     private @Nullable BinState cells;
 
-    /// Where the entry starts in the name.
-    private int entryAt;
-
     /// Of the cell that is named.
     private int state;
 
     private int place;
 
-    FrameCells(Guard guard) {
+    /// @param key views each input's in turn
+    FrameCells(Guard guard, Slice key) {
+        this.key = key;
         this.room = new ChangeRoom(guard);
     }
 
@@ -82,6 +86,7 @@ final class FrameCells {
         waited = null;
         written.release();
         name.release();
+        entry.release();
     }
 
     /// See [Buffers].
@@ -95,13 +100,17 @@ final class FrameCells {
         Buffers.trim(written);
         Buffers.trim(found);
         Buffers.trim(name);
+        Buffers.trim(entry);
         Buffers.trim(value);
         Buffers.trim(content);
         Buffers.trim(nameBytes);
     }
 
-    void begin(BinState binCells, Slice key) {
-        cells = binCells;
+    @SuppressWarnings("ReferenceEquality")
+    void begin(BinState binCells) {
+        if (cells != binCells) {
+            cells = binCells;
+        }
         count = 0;
         writtenStates = 0;
         if (index != null || waited != null) {
@@ -112,9 +121,6 @@ final class FrameCells {
         room.begin();
         written.truncate(0);
         found.truncate(0);
-        name.truncate(0);
-        writeName(name, 0, key);
-        entryAt = name.length();
     }
 
     /// Writes a cell's name up to its entry.
@@ -127,9 +133,21 @@ final class FrameCells {
     ByteWriter name(int number) {
         state = number;
         place = BinState.NOWHERE;
-        name.truncate(entryAt);
-        name.setInt(0, number);
-        return name;
+        entry.truncate(0);
+        return entry;
+    }
+
+    /// Reads the cell that is named into [#value], if it is one that was foreseen. Otherwise [#read] has to follow.
+    boolean readForeseen() {
+        BinState bin = requireNonNull(cells);
+        ByteWriter into = found;
+        int at = into.length();
+        if (at > MAX_FOUND_BYTES || (writtenStates & (1L << state)) != 0 || !bin.getForeseen(state, key, entry, into)) {
+            return false;
+        }
+        place = bin.lastPlace();
+        value.set(into.array(), at, into.length() - at);
+        return true;
     }
 
     /// Reads the cell that is named into [#value].
@@ -155,7 +173,7 @@ final class FrameCells {
             return write.removes ? BinState.Lookup.ABSENT : BinState.Lookup.FOUND;
         }
         BinState bin = requireNonNull(cells);
-        nameBytes.set(name);
+        setName(state, entry.array(), 0, entry.length());
         if (waits) {
             waited = waited == null ? new WaitedCells() : waited;
             BinState.Lookup lookup = waited.read(bin, nameBytes, into);
@@ -187,7 +205,7 @@ final class FrameCells {
             Write write = writes[index.size()];
             index.add(write.state + KeyHash.of(written.array(), write.entryAt, write.valueAt - write.entryAt));
         }
-        int hash = state + KeyHash.of(name.array(), entryAt, name.length() - entryAt);
+        int hash = state + KeyHash.of(entry.array(), 0, entry.length());
         for (int i = index.last(hash); i != HashChains.NONE; i = index.before(i)) {
             if (isNamed(writes[i])) {
                 return writes[i];
@@ -198,13 +216,16 @@ final class FrameCells {
 
     private boolean isNamed(Write write) {
         return write.state == state
-                && write.valueAt - write.entryAt == name.length() - entryAt
-                && Slice.areEqual(written.array(), write.entryAt, name.array(), entryAt, name.length() - entryAt);
+                && write.valueAt - write.entryAt == entry.length()
+                && Slice.areEqual(written.array(), write.entryAt, entry.array(), 0, entry.length());
     }
 
     /// Refuses a cell of this key whose entry and value have so many bytes.
     void checkSize(int bytes) {
-        Effects.checkSize(entryAt + bytes);
+        int size = Math.max(key.length(), 0) + bytes;
+        if (size > Graph.MAX_RECORD_BYTES / 2) {
+            Effects.checkSize(Integer.BYTES + ByteWriter.varintBytes(key.length() + 1L) + size);
+        }
     }
 
     /// Writes or removes a cell. Its entry starts at `from` in the written bytes, and its value is the rest.
@@ -271,7 +292,13 @@ final class FrameCells {
     }
 
     private Slice nameOf(Write write) {
-        name(write.state).putBytes(written.array(), write.entryAt, write.valueAt - write.entryAt);
+        return setName(write.state, written.array(), write.entryAt, write.valueAt - write.entryAt);
+    }
+
+    private Slice setName(int number, byte[] entryBytes, int from, int length) {
+        name.truncate(0);
+        writeName(name, number, key);
+        name.putBytes(entryBytes, from, length);
         return nameBytes.set(name);
     }
 }

@@ -62,7 +62,9 @@ final class FrameWindows {
 
     void begin() {
         count = 0;
-        index = null;
+        if (index != null) {
+            index = null;
+        }
         room.begin();
         written.truncate(0);
     }
@@ -125,14 +127,17 @@ final class FrameWindows {
         return count;
     }
 
+    @SuppressWarnings("ReferenceEquality")
     private Change prepare(Window window, @Nullable WindowTable table) {
         if (count == changes.length) {
             changes = Arrays.copyOf(changes, Math.max(4, 2 * count));
             Arrays.setAll(changes, i -> i < count ? changes[i] : new Change(window));
         }
         Change change = changes[count];
-        change.window = window;
-        change.table = table;
+        if (table == null || change.table != table) { // Storing a reference costs far more than loading one.
+            change.window = window;
+            change.table = table;
+        }
         return change;
     }
 

@@ -67,6 +67,10 @@ public final class WindowTables {
         return index.touch(depth - 1) + (filling == null ? 0 : filling.touch(depth - 1));
     }
 
+    int rows() {
+        return rows;
+    }
+
     /// The [Turn] of the first row.
     long nextTurn() {
         return nextTurn;

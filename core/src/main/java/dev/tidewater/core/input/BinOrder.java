@@ -27,6 +27,11 @@ public final class BinOrder {
         }
     }
 
+    /// The place after a bin's last event.
+    public int endOf(int bin) {
+        return next[bin];
+    }
+
     public int count() {
         return count;
     }

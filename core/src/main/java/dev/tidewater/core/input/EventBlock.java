@@ -37,6 +37,9 @@ public final class EventBlock implements LaneEvent {
     /// The number of its [Stretch], above a bit that says whether it [#follows]. Negative unless it is plain.
     private static final int STRETCH = 7;
 
+    private static final int FOLLOWS = 1;
+    private static final int NOT_PLAIN = -2;
+    private static final long NO_STAMP = Long.MIN_VALUE;
     private static final byte[] NONE = {};
 
     /// Plain events that have one time and lie in the same arrays, as those of a batch do.
@@ -44,6 +47,11 @@ public final class EventBlock implements LaneEvent {
         byte[] keys = NONE;
         byte[] values = NONE;
         long timeMs;
+
+        @SuppressWarnings("ReferenceEquality")
+        boolean has(Slice key, Slice value) {
+            return keys == key.array() && values == value.array();
+        }
     }
 
     public final BinOrder byBin = new BinOrder();
@@ -81,7 +89,7 @@ public final class EventBlock implements LaneEvent {
         classified = lane.newRecord();
         dating = times;
         timeMs = laneMs;
-        plainStampMs = Long.MIN_VALUE;
+        plainStampMs = NO_STAMP;
         records.preview(most, adder);
     }
 
@@ -103,27 +111,24 @@ public final class EventBlock implements LaneEvent {
 
     private void add(LogRecord next) {
         LaneInput lane = requireNonNull(input);
-        InputRecord record = lane.classify(next, requireNonNull(classified));
+        Slice nextKey = next.key();
+        Slice nextValue = next.value();
         long offset = next.offset();
-        firstOffset = count == 0 ? offset : firstOffset;
+        boolean isLikeLast = plainStampMs != NO_STAMP
+                && next.timestampMs() == plainStampMs
+                && offset - firstOffset <= Integer.MAX_VALUE
+                && isRunnable(next)
+                && stretches[stretchCount - 1].has(nextKey, nextValue)
+                && lane.isSurelyPlain(next);
+        int stretch = isLikeLast ? (stretchCount - 1) << 1 | FOLLOWS : beginStretch(lane, next);
         if (offset - firstOffset > Integer.MAX_VALUE) {
             return;
         }
-        boolean isPlain = record.isPlain() && next.isStampedByBroker() && !record.isTooLarge();
-        long stampMs = next.timestampMs();
-        boolean follows = isPlain && stampMs == plainStampMs && lane.treatsLikeNeighbour(offset, offset(count - 1));
-        if (!follows && timeMs != Long.MAX_VALUE) {
-            timeMs = isPlain || record.isTick() ? requireNonNull(dating).timeAt(record, timeMs) : Long.MAX_VALUE;
-        }
-        plainStampMs = isPlain ? stampMs : Long.MIN_VALUE;
         int at = count++ * WIDTH;
         datedCount = timeMs == Long.MAX_VALUE ? datedCount : count;
         if (at == fields.length) {
             fields = Arrays.copyOf(fields, Math.max(16 * WIDTH, 2 * at));
         }
-        Slice nextKey = next.key();
-        Slice nextValue = next.value();
-        int stretch = isPlain ? stretchOf(nextKey, nextValue, follows) << 1 | (follows ? 1 : 0) : -2;
         int[] all = fields;
         all[at + STRETCH] = stretch;
         all[at + KEY_AT] = nextKey.offset();
@@ -131,22 +136,39 @@ public final class EventBlock implements LaneEvent {
         all[at + VALUE_AT] = nextValue.offset();
         all[at + VALUE_LENGTH] = nextValue.length();
         all[at + KEY_HASH] = next.keyHash();
-        all[at + BIN] = record.bin();
+        all[at + BIN] = isLikeLast
+                ? lane.binOf(next.keyHash())
+                : requireNonNull(classified).bin();
         all[at + OFFSET] = (int) (offset - firstOffset);
     }
 
-    @SuppressWarnings("ReferenceEquality")
-    private int stretchOf(Slice nextKey, Slice nextValue, boolean follows) {
-        if (follows) {
-            Stretch last = stretches[stretchCount - 1];
-            if (last.keys == nextKey.array() && last.values == nextValue.array()) {
-                return stretchCount - 1;
-            }
-        }
-        return addStretch(nextKey.array(), nextValue.array());
+    private static boolean isRunnable(LogRecord event) {
+        return event.isStampedByBroker() && !InputRecord.isTooLarge(event);
     }
 
-    private int addStretch(byte[] keys, byte[] values) {
+    /// Classifies a record in full, and returns what [#STRETCH] has for it.
+    private int beginStretch(LaneInput lane, LogRecord next) {
+        InputRecord record = lane.classify(next, requireNonNull(classified));
+        firstOffset = count == 0 ? next.offset() : firstOffset;
+        boolean isPlain = record.isPlain() && isRunnable(next);
+        boolean follows = isPlain
+                && plainStampMs != NO_STAMP
+                && next.timestampMs() == plainStampMs
+                && lane.treatsLikeNeighbour(next.offset(), offset(count - 1));
+        if (!follows && timeMs != Long.MAX_VALUE) {
+            timeMs = isPlain || record.isTick() ? requireNonNull(dating).timeAt(record, timeMs) : Long.MAX_VALUE;
+        }
+        plainStampMs = isPlain ? next.timestampMs() : NO_STAMP;
+        if (!isPlain) {
+            return NOT_PLAIN;
+        }
+        if (!follows || !stretches[stretchCount - 1].has(next.key(), next.value())) {
+            addStretch(next.key().array(), next.value().array());
+        }
+        return (stretchCount - 1) << 1 | (follows ? FOLLOWS : 0);
+    }
+
+    private void addStretch(byte[] keys, byte[] values) {
         if (stretchCount == stretches.length) {
             stretches = Arrays.copyOf(stretches, Math.max(4, 2 * stretchCount));
             Arrays.setAll(stretches, i -> i < stretchCount ? stretches[i] : new Stretch());
@@ -155,7 +177,7 @@ public final class EventBlock implements LaneEvent {
         stretch.keys = keys;
         stretch.values = values;
         stretch.timeMs = timeMs;
-        return stretchCount++;
+        stretchCount++;
     }
 
     public int count() {
@@ -186,7 +208,7 @@ public final class EventBlock implements LaneEvent {
 
     /// Whether it is plain and has the stamp of a plain event just before it, so that it changes nothing but its bin.
     public boolean follows(int index) {
-        return (fields[index * WIDTH + STRETCH] & 1) != 0;
+        return (fields[index * WIDTH + STRETCH] & FOLLOWS) != 0;
     }
 
     /// The lane's time at a plain event.

@@ -39,6 +39,10 @@ public final class FormerRecords {
                 .toArray(Former[]::new);
     }
 
+    boolean isEmpty() {
+        return formers.length == 0;
+    }
+
     /// A record is judged by the partition in which it lies. Before an added lane's splice, that is another lane's.
     public boolean contains(LogRecord record) {
         if (formers.length == 0) {

@@ -110,7 +110,11 @@ public final class InputRecord implements LaneEvent {
     }
 
     boolean isTooLarge() {
-        return (long) key().length() + Math.max(value().length(), 0) > Graph.MAX_RECORD_BYTES;
+        return isTooLarge(record());
+    }
+
+    static boolean isTooLarge(LogRecord event) {
+        return (long) event.key().length() + Math.max(event.value().length(), 0) > Graph.MAX_RECORD_BYTES;
     }
 
     @Override

@@ -50,6 +50,9 @@ public final class LaneInput {
 
     private Rewinds rewinds = Rewinds.NONE;
     private boolean hasLosses;
+    /// See [#isSurelyPlain].
+    private boolean isUsual;
+
     private Searches.Shared searches = Searches.Shared.NOT;
     private @Nullable SaveOrder saveOrder;
     private long cutMs = Long.MAX_VALUE;
@@ -65,6 +68,7 @@ public final class LaneInput {
         this.hasSourceTime = layout.hasSourceTime(stage);
         this.formerRecords = new FormerRecords(layout, lane, Reuse.NONE);
         this.formerRecordsLeft = formerRecords;
+        this.isUsual = stage.kind() == Stage.Kind.SOURCE && !isResized && formerRecords.isEmpty();
         this.splice = new Splice(layout, lane);
         this.runner = new BinRunner(
                 layout, lane, layout.resizingOf(stage) == null ? OutputFilter.ALL : new SilentOutput(stage, splice));
@@ -93,6 +97,19 @@ public final class LaneInput {
         into.kind = kindOf(into, isKeyed);
         into.isVoid = isVoid(into);
         return into;
+    }
+
+    /// Whether a record [InputRecord#isPlain], where that takes no closer look: in a source that has had no loss,
+    /// resize or earlier job.
+    boolean isSurelyPlain(LogRecord record) {
+        return isUsual
+                && record.key().length() > 0
+                && stage.laneOf(record.keyHash()) == lane.index()
+                && record.header(ORIGIN_HEADER) == null;
+    }
+
+    int binOf(int keyHash) {
+        return stage.binOf(keyHash);
     }
 
     private void readOrigin(@Nullable Slice header, InputRecord into) {
@@ -191,6 +208,7 @@ public final class LaneInput {
         }
         rewinds = accepted;
         hasLosses = !accepted.equals(Rewinds.NONE);
+        isUsual &= !hasLosses;
         if (accepted.hasRemadeForKept()) {
             splice.heedLoss(accepted.reusedFrom(splice.former().index()));
         }

@@ -19,8 +19,15 @@ public interface BinState extends AutoCloseable {
     /// Reads a cell, and appends its value to `into` if it is found.
     Lookup get(Slice cell, ByteWriter into);
 
-    /// The same, but it waits for this worker's disk, and need not keep the cell in memory. It is [Lookup#COLD] only if
-    /// the disk cannot answer.
+    /// A short cut for [#get], which needs the cell's name only in parts: a state's number, a key and an entry. It
+    /// appends the value if the [Prefetcher] has foreseen that cell. Otherwise it returns false, and `get` must
+    /// follow.
+    default boolean getForeseen(int state, Slice key, ByteWriter entry, ByteWriter into) {
+        return false;
+    }
+
+    /// Like [#get], but it waits for this worker's disk, and need not keep the cell in memory. It is [Lookup#COLD]
+    /// only if the disk cannot answer.
     default Lookup getNow(Slice cell, ByteWriter into) {
         return get(cell, into);
     }

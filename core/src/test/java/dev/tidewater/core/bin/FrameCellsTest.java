@@ -16,11 +16,11 @@ class FrameCellsTest {
     private static final int STATE = 7;
 
     private final MapCells stored = new MapCells();
-    private final FrameCells cells = new FrameCells(Guard.ofThisThread());
+    private final FrameCells cells = new FrameCells(Guard.ofThisThread(), Slice.of(new byte[] {42}));
 
     @BeforeEach
     void begin() {
-        cells.begin(stored, Slice.of(new byte[] {42}));
+        cells.begin(stored);
     }
 
     @Test

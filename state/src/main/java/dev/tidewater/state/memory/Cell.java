@@ -2,7 +2,6 @@ package dev.tidewater.state.memory;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Slice;
-import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -32,6 +31,10 @@ public final class Cell {
     public static final int DEAD = 1 << 31;
 
     private static final int HEADER_BYTES = 24;
+    /// A name's state, and the length of a short key.
+    private static final int NAME_HEAD_BYTES = Integer.BYTES + 1;
+
+    private static final long NAME_HEAD_MASK = (1L << (NAME_HEAD_BYTES * Byte.SIZE)) - 1;
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
     private static final VarHandle KEY_WORD =
             MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -80,28 +83,62 @@ public final class Cell {
     }
 
     public static boolean matches(long cell, int bin, byte[] key, int offset, int length) {
-        if (bin(cell) != bin || keyLength(cell) != length) {
-            return false;
+        return bin(cell) == bin && keyLength(cell) == length && holds(cell + HEADER_BYTES, key, offset, length);
+    }
+
+    /// Appends the value of a cell that exists, is marked only as used, and has a name with these parts, as
+    /// [dev.tidewater.core.bin.CellNames] writes it. Returns false for any other, and for any with a long key.
+    public static boolean copyValueIfUsed(long cell, int bin, int state, Slice key, ByteWriter entry, ByteWriter into) {
+        int keyLength = key.length();
+        int entryLength = entry.length();
+        int valueLength = valueLength(cell);
+        long keyAt = cell + HEADER_BYTES + NAME_HEAD_BYTES;
+        boolean isSame = keyLength < Byte.MAX_VALUE
+                && entryLength < MAX_KEY_BYTES / 2
+                && Native.getInt(cell + 20) == (USED | (NAME_HEAD_BYTES + keyLength + entryLength))
+                && bin(cell) == bin
+                && valueLength != ABSENT
+                && (bigEndian(Native.getLong(keyAt - Long.BYTES)) & NAME_HEAD_MASK)
+                        == (Integer.toUnsignedLong(state) << Byte.SIZE | (keyLength + 1))
+                && holds(keyAt, key.array(), key.offset(), keyLength)
+                && holds(keyAt + keyLength, entry.array(), 0, entryLength);
+        if (isSame) {
+            copy(keyAt + keyLength + entryLength, valueLength, into);
         }
-        long stored = cell + HEADER_BYTES;
+        return isSame;
+    }
+
+    private static long bigEndian(long word) {
+        return ByteOrder.nativeOrder() == ByteOrder.BIG_ENDIAN ? word : Long.reverseBytes(word);
+    }
+
+    /// Whether a name, or a part of one, has these bytes.
+    private static boolean holds(long stored, byte[] bytes, int offset, int length) {
+        if (length >= Long.BYTES && length <= 2 * Long.BYTES) {
+            return (differenceAt(0, stored, bytes, offset) | differenceAt(length - Long.BYTES, stored, bytes, offset))
+                    == 0;
+        }
+        return length == 0 || holdsOfAnyLength(stored, bytes, offset, length);
+    }
+
+    private static boolean holdsOfAnyLength(long stored, byte[] bytes, int offset, int length) {
+        long difference = 0;
         if (length < Long.BYTES) {
-            return MemorySegment.mismatch(
-                            Memory.ALL,
-                            stored,
-                            stored + length,
-                            MemorySegment.ofArray(key),
-                            offset,
-                            (long) offset + length)
-                    < 0;
+            for (int at = 0; at < length; at++) {
+                difference |= Native.getByte(stored + at) ^ bytes[offset + at];
+            }
+            return difference == 0;
         }
         int last = length - Long.BYTES;
-        long difference = differenceAt(0, stored, key, offset)
-                | differenceAt(Math.min(Long.BYTES, last), stored, key, offset)
-                | differenceAt(last, stored, key, offset);
-        for (int word = 2 * Long.BYTES; word < last; word += Long.BYTES) {
-            difference |= differenceAt(word, stored, key, offset);
+        for (int word = 0; word < last; word += Long.BYTES) {
+            difference |= differenceAt(word, stored, bytes, offset);
         }
-        return difference == 0;
+        return (difference | differenceAt(last, stored, bytes, offset)) == 0;
+    }
+
+    /// Whether a cell is marked only as used, and has a value of this length.
+    public static boolean isUsedWith(long cell, int valueLength) {
+        return flags(cell) == USED && valueLength(cell) == valueLength;
     }
 
     private static long differenceAt(int word, long stored, byte[] key, int offset) {
@@ -153,7 +190,9 @@ public final class Cell {
         int length = value.length();
         Native.putInt(cell + 16, length);
         long at = cell + HEADER_BYTES + keyLength(cell);
-        if (isCopiedByWords(length)) {
+        if (length == Long.BYTES) {
+            Native.putLong(at, (long) WORD.get(value.array(), value.offset()));
+        } else if (isCopiedByWords(length)) {
             for (int word = length; word > 0; ) {
                 word = Math.max(word - Long.BYTES, 0);
                 Native.putLong(at + word, (long) WORD.get(value.array(), value.offset() + word));
@@ -173,7 +212,9 @@ public final class Cell {
 
     private static void copy(long from, int length, ByteWriter into) {
         int at = into.reserve(length);
-        if (isCopiedByWords(length)) {
+        if (length == Long.BYTES) {
+            WORD.set(into.array(), at, Native.getLong(from));
+        } else if (isCopiedByWords(length)) {
             for (int word = length; word > 0; ) {
                 word = Math.max(word - Long.BYTES, 0);
                 WORD.set(into.array(), at + word, Native.getLong(from + word));

@@ -11,6 +11,10 @@ final class Native {
 
     private Native() {}
 
+    static byte getByte(long address) {
+        return Memory.ALL.get(ValueLayout.JAVA_BYTE, address);
+    }
+
     static int getInt(long address) {
         return (int) INT.get(Memory.ALL, address);
     }
