@@ -176,6 +176,13 @@ class FetchedRecordsTest {
             List<Seen> previewed = new ArrayList<>();
             records.preview(random.nextInt(5), record -> previewed.add(Seen.of(record)));
             assertThat(previewed).isEqualTo(expected.subList(passed, passed + previewed.size()));
+            int skipped = random.nextBoolean() ? 0 : random.nextInt(previewed.size() + 1);
+            records.advance(skipped);
+            passed += skipped;
+            if (skipped > 0) {
+                assertThat(records.position())
+                        .isEqualTo(expected.get(passed - 1).offset() + 1);
+            }
             if (records.peek() != null) {
                 assertThat(Seen.of(records.peek())).isEqualTo(expected.get(passed++));
                 records.advance();
