@@ -50,6 +50,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             ResizeCommand.class,
             SkipCommand.class,
             RetryCommand.class,
+            RejectsCommand.class,
             MigrateCommand.class,
             AcceptLossCommand.class,
             AcceptGapCommand.class,

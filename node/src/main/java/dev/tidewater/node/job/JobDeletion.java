@@ -8,6 +8,7 @@ import dev.tidewater.kafka.TopicIdentity;
 import dev.tidewater.kafka.TopicSetup;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.UserError;
+import dev.tidewater.node.rejects.RejectRetry;
 import dev.tidewater.state.savepoint.SavepointWriter;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
@@ -54,7 +55,11 @@ public final class JobDeletion {
                         .isPresent());
         return Stream.concat(
                         Stream.concat(leftByResizes().stream(), recorded),
-                        Stream.of(Schemas.topicOf(job.name()), FenceSelfTest.topic(job.name()), job.name() + ".job")
+                        Stream.of(
+                                        Schemas.topicOf(job.name()),
+                                        RejectRetry.topicOf(job.name()),
+                                        FenceSelfTest.topic(job.name()),
+                                        job.name() + ".job")
                                 .filter(name -> !job.topics().containsKey(name)
                                         && !layout.existingTopics().contains(name))
                                 .filter(kafka::exists))

@@ -82,7 +82,7 @@ class RegistryClientTest {
 
     @Test
     void anotherAddressIsAskedIfOneIsAway() throws Exception {
-        registry.put(1, "\"long\"");
+        registry.put(1, "AVRO", "\"long\"");
         try (MockRegistry away = MockRegistry.start()) {
             away.setAway(true);
 
@@ -128,7 +128,7 @@ class RegistryClientTest {
 
     @Test
     void aPasswordIsSentAndNeverShown() throws Exception {
-        registry.put(1, "\"long\"");
+        registry.put(1, "AVRO", "\"long\"");
         registry.setGate(request ->
                 loginOf(request).equals(basic("ann:" + SECRET)) ? null : Answer.error(401, "Not bob:" + SECRET));
 
@@ -141,7 +141,7 @@ class RegistryClientTest {
 
     @Test
     void anExpiredTokenIsReplaced() throws Exception {
-        registry.put(1, "\"long\"");
+        registry.put(1, "AVRO", "\"long\"");
         AtomicInteger issued = new AtomicInteger();
         AtomicInteger valid = new AtomicInteger(1);
         registry.setGate(request -> {
@@ -206,7 +206,7 @@ class RegistryClientTest {
             "" + keys
         };
         try (MockRegistry secured = new MockRegistry(server)) {
-            secured.put(1, "\"long\"");
+            secured.put(1, "AVRO", "\"long\"");
             String url = secured.url().replace("http:", "https:");
 
             assertThat(fetchFirst(url, showing)).isEqualTo(FIRST);

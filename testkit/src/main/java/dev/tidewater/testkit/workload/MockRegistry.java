@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -42,8 +41,9 @@ public final class MockRegistry implements AutoCloseable {
     }
 
     private final HttpServer server;
-    private final NavigableMap<Integer, JsonNode> schemas = new TreeMap<>();
+    private final Map<Integer, JsonNode> schemas = new TreeMap<>();
     private final Map<String, List<Integer>> subjects = new HashMap<>();
+    private int lastId;
     private volatile Function<HttpExchange, @Nullable Answer> gate = _ -> null;
 
     /// Takes a server that is not yet bound.
@@ -82,9 +82,9 @@ public final class MockRegistry implements AutoCloseable {
                 subject, entryOf(JSON.createObjectNode().put("schema", text).put("schemaType", type)));
     }
 
-    /// Gives an id an Avro schema, as an import or a new registry would.
-    public synchronized void put(int id, String avro) {
-        schemas.put(id, entryOf(JSON.createObjectNode().put("schema", avro)));
+    /// Gives an id a schema, as an import or a new registry would.
+    public synchronized void put(int id, String type, String text) {
+        schemas.put(id, entryOf(JSON.createObjectNode().put("schema", text).put("schemaType", type)));
     }
 
     /// Null if it has no such id.
@@ -101,7 +101,7 @@ public final class MockRegistry implements AutoCloseable {
                 .filter(each -> each.getValue().equals(entry))
                 .map(Map.Entry::getKey)
                 .findFirst()
-                .orElse(schemas.isEmpty() ? 1 : schemas.lastKey() + 1);
+                .orElseGet(() -> ++lastId);
         schemas.put(id, entry);
         List<Integer> versions = subjects.computeIfAbsent(subject, _ -> new ArrayList<>());
         if (!versions.contains(id)) {
