@@ -14,7 +14,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Tag("slow")
 class WholeRunTest {
     @ParameterizedTest
-    @CsvSource({"21, SKIP WRONG_CLOCK UPGRADE LOSS RESTORE", "25, GROWTH MOVES RESIZE LOSS"})
+    @CsvSource({
+        "21, SKIP WRONG_CLOCK UPGRADE LOSS RESTORE",
+        "25, GROWTH MOVES RESIZE LOSS",
+        "2, MOVES UPGRADE RESIZE LOSS RESTORE"
+    })
     void theOutputThatStandsIsRight(long seed, String events) {
         new WholeRun(
                         WholeRun.FIRST_SEED + seed,

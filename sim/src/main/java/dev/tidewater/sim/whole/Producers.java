@@ -20,8 +20,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /// Writes [WholeJob]'s four topics. No two of the job's events and timers share a millisecond, so their order follows
 /// from their times: each topic has a last digit of its own, and a timer adds five to that.
@@ -32,6 +34,7 @@ final class Producers {
     private final Scheduler scheduler;
     private final Dice dice;
     private final boolean placesKeys;
+    private final LongFunction<byte[]> writer;
     private final Map<String, List<SimPartition>> topics = new TreeMap<>();
     private final Set<Long> parcelTimes = new HashSet<>();
     private final List<Long> planted = new ArrayList<>();
@@ -40,7 +43,8 @@ final class Producers {
     private boolean hasEnded;
 
     /// Gives the tables the rows that the layout loads first, and starts to send.
-    Producers(World world, Dice dice, boolean placesKeys) {
+    Producers(World world, Dice dice, boolean placesKeys, @Nullable SimRegistry registry) {
+        this.writer = registry == null ? value -> Codecs.encode(WholeJob.VALUES, value) : registry::frame;
         this.scheduler = world.scheduler();
         this.dice = dice;
         this.placesKeys = placesKeys;
@@ -55,7 +59,7 @@ final class Producers {
             while (partition.end() < loaded.get(partition.name().index())) {
                 String key = anyKey();
                 if (homeOf(WholeJob.ACCOUNTS, key).equals(partition)) {
-                    partition.produce(new Item(0, key, ++number).payload());
+                    partition.produce(new Item(0, key, ++number).payload(writer));
                 }
             }
         }
@@ -91,7 +95,7 @@ final class Producers {
         String key = dice.chance(0.02) ? "" : anyKey();
         SimPartition partition =
                 placesKeys || dice.chance(0.7) ? homeOf(WholeJob.ORDERS, key) : dice.pick(partitions(WholeJob.ORDERS));
-        partition.produce(new Item(0, key, nextValue()).payload());
+        partition.produce(new Item(0, key, nextValue()).payload(writer));
     }
 
     /// Some are dated ahead and some behind, but none is late.
@@ -99,7 +103,7 @@ final class Producers {
         long timeMs = scheduler.wallMs() + (long) ROUND_MS * dice.oneOf(0, 0, -dice.below(20), dice.below(400));
         if (parcelTimes.add(timeMs)) {
             dice.pick(partitions(WholeJob.PARCELS))
-                    .replay(0, timeMs, new Item(0, dice.chance(0.02) ? "" : anyKey(), nextValue()).payload());
+                    .replay(0, timeMs, new Item(0, dice.chance(0.02) ? "" : anyKey(), nextValue()).payload(writer));
         }
     }
 
@@ -112,7 +116,7 @@ final class Producers {
 
     private void change(String table) {
         String key = anyKey();
-        homeOf(table, key).produce(new Item(0, key, dice.chance(0.2) ? Item.DELETED : ++number).payload());
+        homeOf(table, key).produce(new Item(0, key, dice.chance(0.2) ? Item.DELETED : ++number).payload(writer));
     }
 
     private String anyKey() {

@@ -28,6 +28,7 @@ import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.api.guard.Guard;
 import dev.tidewater.api.guard.Hang;
+import dev.tidewater.api.registry.SchemaSource;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +46,10 @@ import org.jspecify.annotations.Nullable;
 /// parcels ─ stir ─┬─┴─ by group ─ stir ─┬─► merged
 ///                 └─► shipped           └─► latest (compacted)
 /// ```
-public record WholeJob(int edition, Partitioning partitioning) implements Job {
+///
+/// @param registry null unless the values of its topics have schema ids
+public record WholeJob(
+        int edition, Partitioning partitioning, @Nullable SchemaSource registry) implements Job {
     static final String ORDERS = "orders";
     static final String PARCELS = "parcels";
     static final String ACCOUNTS = "accounts";
@@ -84,32 +88,36 @@ public record WholeJob(int edition, Partitioning partitioning) implements Job {
 
     @Override
     public void define(Flow flow, Params params) {
-        TableView<Long> rates = flow.sharedTable(RATES, KEYS, VALUES, Duration.ofMillis(RATES_DELAY_MS))
+        Codec<Long> inTopics = registry == null ? VALUES : SimRegistry.VALUES;
+        TableView<Long> rates = flow.sharedTable(RATES, KEYS, inTopics, Duration.ofMillis(RATES_DELAY_MS))
                 .derive(WholeJob::sumOf);
-        KeyedTable<String, Long> accounts = flow.keyedTable(ACCOUNTS, KEYS, VALUES, TableTime.loadedFirst());
+        KeyedTable<String, Long> accounts = flow.keyedTable(ACCOUNTS, KEYS, inTopics, TableTime.loadedFirst());
         Guard guard = Guard.ofThisThread();
 
-        KeyedStream<String, Long> orders = flow.source(ORDERS, KEYS, VALUES, partitioning)
+        KeyedStream<String, Long> orders = flow.source(ORDERS, KEYS, inTopics, partitioning)
                 .process("stir-orders", new Stirring(rates, edition, true, guard));
-        orders.sink(STIRRED, VALUES);
-        flow.leftJoin("billing", orders.byKey(VALUES), accounts, WholeJob::bill).sink(BILLED, VALUES);
+        orders.sink(STIRRED, inTopics);
+        flow.leftJoin("billing", orders.byKey(VALUES), accounts, WholeJob::bill).sink(BILLED, inTopics);
 
         KeyedStream<String, Long> windows = orders.window(
                         "windows",
                         Windows.tumbling(Duration.ofMillis(WINDOW_MS)),
                         Aggregate.reduce(VALUES, WholeJob::stir))
                 .map(Windowed::value);
-        windows.sink(WINDOWS, VALUES);
+        windows.sink(WINDOWS, inTopics);
         Aggregate<Long, Measures> sum = Aggregate.measuring(VALUES.type(), Measure.sum("sum", value -> value));
         windows.keyBy("groups", WholeJob::groupOf, KEYS, VALUES)
                 .window("totals", Windows.tumbling(Duration.ofMillis(TOTAL_MS)), sum)
                 .map(total -> total.value().exact("sum").longValue())
-                .sink(TOTALS, VALUES);
+                .sink(TOTALS, inTopics);
 
         KeyedStream<String, Long> parcels = flow.bridge(
-                        PARCELS, KEYS, VALUES, BridgeTime.ownTimestamps(Duration.ofMillis(300), BridgeTime.Late.REJECT))
+                        PARCELS,
+                        KEYS,
+                        inTopics,
+                        BridgeTime.ownTimestamps(Duration.ofMillis(300), BridgeTime.Late.REJECT))
                 .process("stir-parcels", new Stirring(rates, edition, true, guard));
-        parcels.sink(SHIPPED, VALUES);
+        parcels.sink(SHIPPED, inTopics);
 
         KeyedStream<String, Long> merged = flow.merge(
                         "merging", KEYS, orders.by(WholeJob::groupOf, VALUES), parcels.by(WholeJob::groupOf, VALUES))
@@ -118,16 +126,20 @@ public record WholeJob(int edition, Partitioning partitioning) implements Job {
                     case Either.Right<Long, Long>(Long parcel) -> parcel;
                 })
                 .process("stir-merged", new Stirring(rates, edition, false, guard));
-        merged.sink(MERGED, VALUES);
+        merged.sink(MERGED, inTopics);
         merged.mapWithKey(Map::entry)
-                .sink(LATEST, Map.Entry::getValue, VALUES)
+                .sink(LATEST, Map.Entry::getValue, inTopics)
                 .key(entry -> latestKeyOf(entry.getKey(), entry.getValue()), KEYS)
                 .tombstoneIf(entry -> deletes(entry.getValue()))
                 .compacted();
     }
 
     Graph graph() {
-        return Flow.graphOf(this, Map.of()).under(Rules.NEWEST);
+        Graph graph = Flow.graphOf(this, Map.of()).under(Rules.NEWEST);
+        if (registry != null) {
+            graph.schemas().readFrom(registry);
+        }
+        return graph;
     }
 
     /// Names an edition as a version of the job.
@@ -143,13 +155,14 @@ public record WholeJob(int edition, Partitioning partitioning) implements Job {
     public static Graph editionOf(Graph first, String id) {
         int edition = Integer.parseInt(id.substring(ID_PREFIX.length()));
         return new Graph(
-                first.name(),
-                first.nodes().stream()
-                        .map(node ->
-                                node instanceof Node.Keyed keyed && (Object) keyed.function() instanceof Stirring old
+                        first.name(),
+                        first.nodes().stream()
+                                .map(node -> node instanceof Node.Keyed keyed
+                                                && (Object) keyed.function() instanceof Stirring old
                                         ? new Node.Keyed(keyed.id(), keyed.input(), keyed.name(), old.in(edition))
                                         : node)
-                        .toList());
+                                .toList())
+                .using(first.schemas());
     }
 
     static long stir(long hash, long more) {

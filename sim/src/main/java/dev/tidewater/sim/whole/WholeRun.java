@@ -44,7 +44,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// A run in which [WholeJob] goes through a few [Event]s in any order, under faults and while its producers go on. It
-/// has one rule, which is [StandingOutputIsRight].
+/// has one rule, which is [StandingOutputIsRight]. Every fourth seed has a [SimRegistry].
 public final class WholeRun {
     /// The seeds from this one on are of this kind.
     public static final long FIRST_SEED = 1_000_000_000;
@@ -67,6 +67,7 @@ public final class WholeRun {
     private final Scheduler scheduler;
     private final List<Event> events;
     private final Partitioning partitioning;
+    private final @Nullable SimRegistry registry;
     private final Producers producers;
     private final Deployment job;
 
@@ -89,9 +90,13 @@ public final class WholeRun {
         dice = new Dice(seed).split();
         scheduler = new Scheduler(trace);
         partitioning = dice.pick(List.of(Partitioning.ANY, Partitioning.JAVA));
+        registry = seed % 4 == 2 ? new SimRegistry(scheduler, new Dice(-seed)) : null;
         Setup setup = drawSetup();
-        World world =
-                World.of(new Layout(new WholeJob(0, partitioning).graph(), drawSpec()), setup, scheduler, dice.split());
+        World world = World.of(
+                new Layout(new WholeJob(0, partitioning, registry).graph(), drawSpec()),
+                setup,
+                scheduler,
+                dice.split());
         List<Fault> usual = Arrays.stream(Fault.values())
                 .filter(fault -> !LEFT_OUT.contains(fault) && !Sleeps.KINDS.contains(fault))
                 .toList();
@@ -100,7 +105,7 @@ public final class WholeRun {
                 .toList();
         scheduler.note(() -> "WHOLE %s under %s; %s, %s, %s"
                 .formatted(events, faults, partitioning, world.layout().spec(), setup));
-        producers = new Producers(world, dice.split(), partitioning == Partitioning.JAVA);
+        producers = new Producers(world, dice.split(), partitioning == Partitioning.JAVA, registry);
         job = new Deployment(world, dice.split(), faults);
         if (seed >= FIRST_WITH_TRIOS) {
             job.setTrios(new Trios(world.layout(), scheduler, new Dice(-seed).split()));
@@ -218,7 +223,7 @@ public final class WholeRun {
     }
 
     private void restore() {
-        begin(new Replacement(job, dice).replaceBy(new WholeJob(++lastEdition, partitioning)));
+        begin(new Replacement(job, dice).replaceBy(new WholeJob(++lastEdition, partitioning, registry)));
         sinceStart = new Accident(job, dice);
         accident = null;
     }

@@ -33,8 +33,10 @@ final class Chaos {
     private Chaos() {}
 
     static Report run(Settings settings, Consumer<String> progress) throws InterruptedException {
-        try (Rig rig = Rig.start(settings, progress);
+        try (Subject subject = settings.subject();
+                Rig rig = Rig.start(settings, progress);
                 Witness witness = new Witness(
+                        subject,
                         rig.cluster(),
                         rig.kafka(),
                         rig.nodes().workers(),

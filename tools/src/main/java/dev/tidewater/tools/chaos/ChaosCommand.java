@@ -4,6 +4,7 @@ import dev.tidewater.node.config.Secrets;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.local.Ports;
+import dev.tidewater.testkit.workload.SchemasJob;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -45,8 +46,9 @@ public final class ChaosCommand implements Callable<Integer> {
 
     @Option(
             names = "--job",
-            description = "fleet, or operators: a job with a bridge and every operator of the library, whose state"
-                    + " outgrows the workers' memory. Default: ${DEFAULT-VALUE}.")
+            description =
+                    "fleet; operators, a job with a bridge and every operator of the library, whose state"
+                            + " outgrows the workers' memory; or schemas, a job with a schema registry. Default: ${DEFAULT-VALUE}.")
     String job = "fleet";
 
     @Option(names = "--faults", description = "How many to inject. Default: ${DEFAULT-VALUE}.")
@@ -129,6 +131,10 @@ public final class ChaosCommand implements Callable<Integer> {
         demand(fullDisks || !only.contains(Fault.FULL_DISK), "The fault full-disk needs --full-disks.");
         if (!fullDisks) {
             kinds.remove(Fault.FULL_DISK);
+        }
+        if (!job.equals(SchemasJob.NAME)) {
+            kinds.removeIf(kind -> kind.scope == Fault.Scope.REGISTRY);
+            demand(kinds.containsAll(only), "The faults of a registry need --job schemas.");
         }
         return new Chaos.Settings(
                 Subject.named(job),

@@ -48,7 +48,9 @@ enum Fault {
     STEP_WORKER_CLOCK(Scope.WORKER, 2),
     STEP_COORDINATOR_CLOCK(Scope.COORDINATORS, 2),
     STEP_BROKER_CLOCK(Scope.BROKER, 3),
-    KILL_EVERYTHING(Scope.EVERYTHING, 1);
+    KILL_EVERYTHING(Scope.EVERYTHING, 1),
+    REGISTRY_AWAY(Scope.REGISTRY, 12),
+    UNKNOWN_SCHEMA(Scope.REGISTRY, 12);
 
     /// What a fault has to itself while it lasts.
     enum Scope {
@@ -61,6 +63,8 @@ enum Fault {
         BROKER,
         STORE,
         WORKER_AND_STORE,
+        /// Only the job `schemas` has one.
+        REGISTRY,
         EVERYTHING
     }
 

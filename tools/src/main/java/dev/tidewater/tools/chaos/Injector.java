@@ -107,6 +107,13 @@ final class Injector {
             case STEP_WORKER_CLOCK, STEP_BROKER_CLOCK -> () -> stepClock(node);
             case STEP_COORDINATOR_CLOCK -> () -> stepClock(coordinator());
             case KILL_EVERYTHING -> this::blackout;
+            case REGISTRY_AWAY -> () -> ((SchemasSubject) rig.subject()).takeRegistryAway(incident.hold());
+            case UNKNOWN_SCHEMA ->
+                () -> ((SchemasSubject) rig.subject())
+                        .sendGarbage(
+                                incident.number(),
+                                incident.hold(),
+                                rig.cluster().operator());
         };
         fault.run();
         return landed;

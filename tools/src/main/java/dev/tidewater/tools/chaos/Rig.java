@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 
 /// The cluster under test, with the means to harm it. Its processes end with this one.
 record Rig(
+        Subject subject,
         LocalCluster local,
         Cluster cluster,
         Nodes nodes,
@@ -40,6 +41,7 @@ record Rig(
             }
             local.up(Blueprint.DEFAULT);
             return new Rig(
+                    settings.subject(),
                     local,
                     cluster,
                     nodes,

@@ -6,13 +6,14 @@ import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.local.Blueprint;
 import dev.tidewater.testkit.workload.OperatorsJob;
+import dev.tidewater.testkit.workload.SchemasJob;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /// The job that a run tests, and how its users feed it and tell that it answers.
-interface Subject {
+interface Subject extends AutoCloseable {
     /// Takes a record to send.
     @FunctionalInterface
     interface Out {
@@ -30,7 +31,8 @@ interface Subject {
         return switch (job) {
             case "fleet" -> new FleetSubject();
             case OperatorsJob.NAME -> new OperatorsSubject();
-            default -> throw new UserError("Chaos runs the job fleet or operators, not '%s'.".formatted(job));
+            case SchemasJob.NAME -> new SchemasSubject();
+            default -> throw new UserError("Chaos runs the job fleet, operators or schemas, not '%s'.".formatted(job));
         };
     }
 
@@ -54,4 +56,8 @@ interface Subject {
 
     /// When the event was due that an output answers at once, if it is such an output.
     OptionalLong dueMs(String topic, byte[] value);
+
+    /// Stops any service of its own.
+    @Override
+    default void close() {}
 }

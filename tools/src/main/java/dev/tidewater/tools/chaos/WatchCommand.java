@@ -77,7 +77,7 @@ final class WatchCommand implements Callable<Integer> {
         }
         long startMs = System.currentTimeMillis();
         Consumer<String> progress = System.out::println;
-        try (Witness witness = new Witness(cluster, kafka, workers, dir, seed, rate, progress)) {
+        try (Witness witness = new Witness(new FleetSubject(), cluster, kafka, workers, dir, seed, rate, progress)) {
             System.out.println("Seed " + seed + ". Cause the faults now.");
             Waits.sleep(duration);
             witness.awaitOutput();

@@ -34,6 +34,7 @@ final class Witness implements AutoCloseable {
 
     /// @param dir holds the recording
     Witness(
+            Subject subject,
             Cluster cluster,
             StockKafka kafka,
             List<String> workers,
@@ -43,7 +44,6 @@ final class Witness implements AutoCloseable {
             Consumer<String> progress) {
         this.progress = progress;
         Layout layout = cluster.layout();
-        Subject subject = Subject.named(layout.graph().name());
         operator = cluster.operator();
         checker = new Checker(layout, new KafkaLogs(kafka), dir, PATIENCE);
         recording = Recording.in(Unchecked.get(() -> Files.createDirectories(dir.resolve("recording"))), layout);
