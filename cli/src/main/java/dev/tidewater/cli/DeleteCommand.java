@@ -15,7 +15,8 @@ import picocli.CommandLine.Option;
 @Command(
         name = "delete",
         description = {
-            "Removes a job that is down, with its state and its internal topics, and frees its names.",
+            "Removes a job that is down, with its state and its internal topics.",
+            "Its name is free for another job once its rejects are gone too, as with --sinks.",
             "Savepoints, bridged topics and tables stay. Without --yes, it only lists what would go."
         })
 final class DeleteCommand extends Action {
@@ -59,6 +60,10 @@ final class DeleteCommand extends Action {
                 say("Deleted " + what);
             } else {
                 say("Nothing has been changed. With --yes, this deletes " + what);
+            }
+            if (!sinks) {
+                say("Its sinks stay. So does %s, which keeps another job from taking the name if it has records."
+                        .formatted(cluster.layout().graph().rejectsTopic()));
             }
         }
     }

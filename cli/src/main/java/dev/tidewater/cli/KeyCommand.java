@@ -3,9 +3,13 @@ package dev.tidewater.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.core.coordinator.view.KeyView;
+import dev.tidewater.core.coordinator.view.TopView;
 import dev.tidewater.node.Operator;
+import dev.tidewater.node.config.UserError;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -18,13 +22,31 @@ final class KeyCommand extends ClusterAction {
     @Option(names = "--hex", description = "KEY gives the key's bytes in hexadecimal.")
     boolean hex;
 
-    @Option(names = "--stage", paramLabel = "N", description = "Default: 0.")
-    int stage;
+    @Option(
+            names = "--stage",
+            paramLabel = "STAGE",
+            description = "Its number or its name, or the topic that it reads. Default: 0.")
+    String stage = "0";
 
     @Override
     void run(Operator operator) {
-        KeyView view = operator.key(stage, hex ? parse("KEY", key, HexFormat.of()::parseHex) : key.getBytes(UTF_8));
+        KeyView view = operator.key(
+                stage.matches("[0-9]{1,9}") ? Integer.parseInt(stage) : numberOf(stage, operator.top()),
+                hex ? parse("KEY", key, HexFormat.of()::parseHex) : key.getBytes(UTF_8));
         show(view, () -> inWords(view));
+    }
+
+    /// A bridged topic stands for its copies, whose stage has the state.
+    private static int numberOf(String name, TopView top) {
+        Pattern own = Pattern.compile(".+\\.(bridge|exchange)\\." + Pattern.quote(name) + "(\\.[0-9]+)?");
+        return Stream.concat(
+                        top.stages().stream()
+                                .filter(each -> own.matcher(each.topic()).matches()),
+                        top.stages().stream().filter(each -> each.topic().equals(name)))
+                .findFirst()
+                .orElseThrow(
+                        () -> new UserError("The job has no stage '%s'. `tidewater top` lists them.".formatted(name)))
+                .stage();
     }
 
     private static String inWords(KeyView view) {

@@ -104,9 +104,7 @@ final class StatusCommand extends ClusterAction {
                     Values.sizeText(worker.stateBytes()),
                     reported(worker, Math.round(worker.eventsPerSecond())),
                     reported(worker, PlanText.percent(worker.busy())),
-                    reported(
-                            worker,
-                            worker.p99Us() == 0 ? "-" : String.format(Locale.ROOT, "%.1f ms", worker.p99Us() / 1e3)),
+                    reported(worker, worker.p99Us() == 0 ? "-" : latencyOf(worker.p99Us())),
                     reported(worker, worker.lagUnknown() ? "unknown" : worker.lagMs() + " ms"));
         }
         return workers;
@@ -144,5 +142,10 @@ final class StatusCommand extends ClusterAction {
             return worker.bins() == 0 ? "drained" : "draining";
         }
         return "up";
+    }
+
+    /// Output from history is as late as its input is old.
+    private static String latencyOf(long micros) {
+        return micros < 10_000_000 ? String.format(Locale.ROOT, "%.1f ms", micros / 1e3) : micros / 1_000_000 + " s";
     }
 }

@@ -48,7 +48,10 @@ final class TopCommand extends ClusterAction {
                                 .findFirst()
                                 .map(TopCommand::inWords)
                                 .orElse("-")));
-        return table.toString();
+        boolean hasBridge =
+                top.stages().stream().anyMatch(stage -> stage.topic().contains(".bridge."));
+        return table
+                + (hasBridge ? "\nA bridge has two stages: one copies its topic, and the job runs on the copies." : "");
     }
 
     private static String inWords(TopView.Wait wait) {

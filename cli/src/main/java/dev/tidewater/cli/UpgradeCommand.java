@@ -96,6 +96,9 @@ final class UpgradeCommand extends Action {
                     "--drop-state cannot be called off by a later upgrade, so it takes no --at. Give it when its time has come.");
         }
         long atMs = at == null ? 0 : parse("--at", at, Times::parse);
+        if (dryRun && atMs != 0 && atMs < System.currentTimeMillis()) {
+            throw new UserError("That time has passed, and old input keeps its version.");
+        }
         Cluster cluster = where.open();
         Operator operator = cluster.operator();
         UpgradesView upgrades = operator.status().upgrades();

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Int64Value;
 import dev.tidewater.broker.LocalBrokers;
+import dev.tidewater.core.model.Stage;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.local.Blueprint;
@@ -31,7 +32,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericRecord;
@@ -59,6 +59,7 @@ class SchemaRegistryTest {
     private static final Duration PATIENCE = Duration.ofMinutes(1);
     private static final String PASSWORD = "correct-horse";
     private static final int GARBAGE = 900;
+    private static final int HELD_BACK = 1_000_000;
     private static final int RATE = 10;
     private static final int KEYS = 20;
 
@@ -68,8 +69,8 @@ class SchemaRegistryTest {
     @AutoClose
     private final MockRegistry registry = MockRegistry.start();
 
-    /// The amounts that are to count, in order. Each is its own place here, from 1.
-    private int sent;
+    /// The amounts that are to count, in order. No two are equal.
+    private final List<Integer> counted = new ArrayList<>();
 
     private int rejected;
     private LocalCluster local;
@@ -88,9 +89,11 @@ class SchemaRegistryTest {
                 send(edition);
             }
             awaitOutput();
+            nameStages();
             waitOutAnOutage();
             giveUpGarbage();
             upgrade();
+            retryRejects();
             goOnWithoutRegistry();
             refuseAnotherRegistry();
             checkOutput();
@@ -132,12 +135,23 @@ class SchemaRegistryTest {
         local.up(new Blueprint(given.workers(), given.coordinators(), given.brokers(), given.basePort(), settings));
     }
 
+    private void nameStages() {
+        assertThat(tidewater("key", "k1", "--stage", READINGS)).startsWith("Stage 0,");
+        for (Stage stage : local.cluster().layout().stages()) {
+            if (stage.topic().matches("schemas\\.(bridge|exchange)\\..+")) {
+                assertThat(tidewater("key", "k1", "--stage", stage.topic().split("\\.", 3)[2]))
+                        .startsWith("Stage " + stage.index() + ",");
+            }
+        }
+        assertThat(attempt("key", "k1", "--stage", "nothing").err()).contains("no stage 'nothing'");
+    }
+
     private void waitOutAnOutage() {
         registry.setAway(true);
         send(4);
         awaitProblem("answers HTTP 503");
         assertThat(attempt("schemas", "give-up").err()).contains("Nothing was given up");
-        assertThat(read(SUMS)).hasSizeLessThan(sent);
+        assertThat(read(SUMS)).hasSizeLessThan(counted.size());
         local.kill(local.cluster().operator().status().leader());
         registry.setAway(false);
         awaitOutput();
@@ -148,9 +162,9 @@ class SchemaRegistryTest {
     }
 
     private void giveUpGarbage() {
-        for (int id = GARBAGE; id < GARBAGE + 3; id++, rejected++) {
-            produce(READINGS, keyOf(id), Framed.reading(id, Framed.readingIn(5), 1, 0));
-        }
+        sendWithGarbage(HELD_BACK);
+        produce(READINGS, keyOf(0), Framed.number(GARBAGE + 2, 0));
+        rejected++;
         send(1);
         awaitProblem("the registry has no such id. If it never will, `tidewater schemas give-up`");
         assertThat(read("schemas.rejects")).isEmpty();
@@ -166,10 +180,25 @@ class SchemaRegistryTest {
         assertThat(tidewater("schemas", "give-up", "--above", "10000")).contains("all above 10000");
         awaitOutput();
 
-        registry.put(GARBAGE, Framed.readingIn(5).toString());
+        registry.put(GARBAGE, "AVRO", Framed.readingIn(5).toString());
         awaitProblem("the registry now has schema 900");
-        produce(READINGS, keyOf(0), Framed.reading(GARBAGE, Framed.readingIn(5), 1, 0));
-        rejected++;
+        sendWithGarbage(HELD_BACK + 1);
+    }
+
+    private void sendWithGarbage(int amount) {
+        produce(READINGS, keyOf(amount), Framed.reading(GARBAGE, Framed.readingIn(5), amount, 0));
+        produce(PARCELS, keyOf(amount), Framed.number(GARBAGE + 1, amount));
+        rejected += 2;
+    }
+
+    private void retryRejects() {
+        registry.put(GARBAGE + 1, "PROTOBUF", Framed.NUMBERS_PROTO);
+        assertThat(tidewater("rejects", "retry", "--dry-run")).contains("Would send 1003 rejects of readings");
+        assertThat(tidewater("rejects", "retry", "--reason", "id, 900,")).contains("Sent 2 rejects of readings");
+        assertThat(tidewater("rejects", "retry", "--input", PARCELS)).contains("Sent 2 rejects of parcels");
+        assertThat(tidewater("rejects", "retry", "--input", PARCELS)).contains("nothing to send", "2 were sent");
+        counted.addAll(List.of(HELD_BACK, HELD_BACK + 1));
+        awaitOutput();
     }
 
     private void upgrade() {
@@ -177,6 +206,9 @@ class SchemaRegistryTest {
                 ? MockRegistry.Answer.error(409, "Schema being registered is incompatible")
                 : null);
         assertThat(attempt("upgrade", "--param", "edition=2").err()).contains("'sums-value'", "incompatible");
+        assertThat(attempt("upgrade", "--param", "edition=2", "--dry-run", "--at", "2020-01-01T00:00:00Z")
+                        .err())
+                .contains("has passed");
         assertThat(local.cluster().operator().versions()).hasSize(1);
         registry.setAway(false);
         tidewater("upgrade", "--param", "edition=2", "--wait");
@@ -202,25 +234,26 @@ class SchemaRegistryTest {
         send(5);
         awaitOutput();
         tidewater("verify");
+        assertThat(tidewater("rejects", "retry")).contains("nothing to send", "before the job was restored");
         assertThat(tidewater("savepoint", "dump", dir.resolve("saved").toString()))
                 .doesNotContain("not known");
     }
 
     private void refuseAnotherRegistry() {
         String held = registry.find(1).path("schema").asText();
-        registry.put(1, ACCOUNT.toString());
+        registry.put(1, "AVRO", ACCOUNT.toString());
         registry.setAway(false);
         awaitProblem("the registry's schema 1 is not the one that the job has stored");
         tidewater("savepoint", "--to", dir.resolve("again").toString(), "--final");
         assertThat(attempt("up", "--from", dir.resolve("again").toString()).err())
                 .contains("schema 1 is not the one in the savepoint");
-        registry.put(1, held);
+        registry.put(1, "AVRO", held);
     }
 
     private void checkOutput() throws IOException {
         Map<String, Long> sums = new HashMap<>();
-        List<String> right = IntStream.rangeClosed(1, sent)
-                .mapToObj(amount -> amount + ": " + sums.merge("k" + amount % KEYS, (long) amount, Long::sum))
+        List<String> right = counted.stream()
+                .map(amount -> amount + ": " + sums.merge("k" + amount % KEYS, (long) amount, Long::sum))
                 .toList();
         assertThat(read(SUMS))
                 .map(record -> decode(record.value()))
@@ -233,9 +266,9 @@ class SchemaRegistryTest {
         assertThat(read(BILLED))
                 .map(record -> decode(record.key()).get("name") + " owes "
                         + decode(record.value()).get("amount"))
-                .containsExactlyInAnyOrderElementsOf(IntStream.rangeClosed(1, sent)
+                .containsExactlyInAnyOrderElementsOf(counted.stream()
                         .map(amount -> amount * RATE)
-                        .mapToObj(price -> "a" + price % 3 + " owes " + (price + price % 3))
+                        .map(price -> "a" + price % 3 + " owes " + (price + price % 3))
                         .toList());
         List<Long> shipped = new ArrayList<>();
         for (ConsumerRecord<byte[], byte[]> record : read(SHIPPED)) {
@@ -244,7 +277,7 @@ class SchemaRegistryTest {
                     .parseFrom(record.value(), 7, record.value().length - 7)
                     .getValue());
         }
-        assertThat(shipped).hasSize(sent).doesNotHaveDuplicates().allMatch(each -> each >= 1 && each <= sent);
+        assertThat(shipped).map(Long::intValue).containsExactlyInAnyOrderElementsOf(counted);
         assertThat(read("schemas.rejects")).hasSize(rejected);
     }
 
@@ -278,7 +311,8 @@ class SchemaRegistryTest {
     private void send(int edition) {
         int numbers = registry.register("parcels-value", "PROTOBUF", Framed.NUMBERS_PROTO + "// " + edition);
         for (int i = 0; i < 200; i++) {
-            sent++;
+            int sent = counted.size() + 1;
+            counted.add(sent);
             produce(READINGS, keyOf(sent), reading(edition, sent));
             produce(PARCELS, keyOf(sent), Framed.number(numbers, sent));
         }
@@ -314,7 +348,7 @@ class SchemaRegistryTest {
                         PATIENCE,
                         Duration.ofMillis(200),
                         () -> Stream.of(SUMS, SHIPPED, BILLED)
-                                .allMatch(sink -> read(sink).size() >= sent)))
+                                .allMatch(sink -> read(sink).size() >= counted.size())))
                 .as(() -> tidewater("status"))
                 .isTrue();
     }

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -52,6 +53,8 @@ public final class TopicSetup {
     private static final Logger LOG = LoggerFactory.getLogger(TopicSetup.class);
     private static final int REPLICAS = ReplicaCount.USUAL;
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    private static final AtomicBoolean TOLD_OF_FEW_REPLICAS = new AtomicBoolean();
 
     private final Topics kafka;
     private final Duration patience;
@@ -238,10 +241,9 @@ public final class TopicSetup {
         for (NewTopic topic : requests) {
             try {
                 awaitCreation(topic, requireNonNull(results.get(topic.name())));
-                if (replicas < kafka.config().replicas()) {
+                if (replicas < kafka.config().replicas() && !TOLD_OF_FEW_REPLICAS.getAndSet(true)) {
                     LOG.warn(
-                            "Topic {} has {} of the usual {} replicas: the cluster has no more brokers",
-                            topic.name(),
+                            "New topics get {} of the usual {} replicas: the cluster has no more brokers",
                             replicas,
                             REPLICAS);
                 }

@@ -194,7 +194,7 @@ final class PartitionFeed implements AutoCloseable {
         }
         return partition
                 + (ends.higherKey(records.position()) == null
-                        ? " is missing, or one of its replicas does not answer"
+                        ? " has yet to show where it ends. If that lasts, it is missing, or one of its replicas does not answer"
                         : " has a backlog or an open transaction");
     }
 

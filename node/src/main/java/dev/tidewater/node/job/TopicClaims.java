@@ -180,6 +180,11 @@ final class TopicClaims {
             checkLabels(kafka, layout, List.of(topic));
             return;
         }
+        if (name.equals(layout.graph().rejectsTopic())) {
+            throw new UserError(
+                    "The topic %s has been written to before, as by an earlier job of this name. Delete it, or give this job another name."
+                            .formatted(name));
+        }
         if (!isForProducers(layout, name)) {
             throw new UserError("The job writes to %s, which has been written to before. Delete it, or name another."
                     .formatted(name));
