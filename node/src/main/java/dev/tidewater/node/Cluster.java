@@ -207,8 +207,9 @@ public final class Cluster {
         if (jars != null) {
             return operator().schemas().find(want);
         }
-        try (Topics topics = Topics.open(kafka())) {
-            return new SchemaLog(topics, job(), job().store(config)).read().answerTo(want);
+        try (Topics topics = Topics.open(kafka());
+                SchemaLog log = new SchemaLog(topics, job(), job().store(config))) {
+            return log.read().answerTo(want);
         }
     }
 

@@ -42,8 +42,7 @@ public record SavepointSeal(
             SavepointWriter writer, SavedJob saved, List<Sighting> landmarks, Function<SharedTables, SavedTables> cut)
             throws IOException {
         SharedTables tables = new SharedTables(topics, layout);
-        SavedSchemas schemas =
-                new SavedSchemas(versions.schemaLog(topics).read().facts());
+        SavedSchemas schemas = versions.schemasToSave(topics);
         writer.seal(tables.addTo(writer, schemas.addTo(writer, versions.copyTo(writer, saved)), () -> cut.apply(tables))
                 .with(landmarks)
                 .scheduled(schedule));

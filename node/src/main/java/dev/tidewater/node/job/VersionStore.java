@@ -16,6 +16,7 @@ import dev.tidewater.core.model.Restoration;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.UserError;
+import dev.tidewater.node.schema.SavedSchemas;
 import dev.tidewater.node.schema.SchemaLog;
 import dev.tidewater.state.savepoint.SavepointManifest;
 import dev.tidewater.state.savepoint.SavepointWriter;
@@ -106,8 +107,10 @@ public final class VersionStore {
         return this;
     }
 
-    SchemaLog schemaLog(Topics topics) {
-        return new SchemaLog(topics, job, url);
+    SavedSchemas schemasToSave(Topics topics) throws IOException {
+        try (SchemaLog log = new SchemaLog(topics, job, url)) {
+            return new SavedSchemas(log.read().facts());
+        }
     }
 
     /// For a node: from now on, it puts back what the store loses of the versions that it has used. Their copies

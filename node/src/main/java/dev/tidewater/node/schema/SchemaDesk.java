@@ -264,6 +264,9 @@ public final class SchemaDesk implements Runnable, AutoCloseable {
 
     @Override
     public void close() {
+        synchronized (log) {
+            log.close();
+        }
         if (registry != null) {
             registry.close();
         }

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +32,8 @@ public final class SchemaFetcher {
     /// An input that waits is run again many times within this.
     private static final long FORGOTTEN_NS = Duration.ofSeconds(5).toNanos();
 
+    private static final long REST_EVERY_NS = Duration.ofSeconds(10).toNanos();
+
     /// Where to turn for what the store lacks. It may block.
     public interface Fallback {
         Optional<SchemaFact> find(SchemaWant want) throws IOException;
@@ -45,6 +48,7 @@ public final class SchemaFetcher {
     private final Map<SchemaWant, Long> wanted = new ConcurrentHashMap<>();
 
     private final Queue<SchemaWant> fresh = new ConcurrentLinkedQueue<>();
+    private final AtomicLong restDueNs = new AtomicLong(System.nanoTime());
 
     /// A thread that job code started would count as the job's, and have its class loader.
     private final Thread starter =
@@ -111,6 +115,7 @@ public final class SchemaFetcher {
             for (String name : want.answers()) {
                 files.find(name).ifPresent(book::add);
                 if (book.answerTo(want).isPresent()) {
+                    readRest(files);
                     return true;
                 }
             }
@@ -118,6 +123,16 @@ public final class SchemaFetcher {
             LOG.debug("The store does not give a schema", e);
         }
         return false;
+    }
+
+    /// A process that lacks one stored schema may be replaying, and would wait for each of the others in turn.
+    private void readRest(SchemaFiles files) throws IOException {
+        long nowNs = System.nanoTime();
+        long dueNs = restDueNs.get();
+        if (nowNs - dueNs >= 0 && restDueNs.compareAndSet(dueNs, nowNs + REST_EVERY_NS)) {
+            files.findAll(files.names().stream().filter(name -> !book.has(name)).toList())
+                    .forEach(book::add);
+        }
     }
 
     private boolean isStillWanted(SchemaWant want) {

@@ -2,6 +2,7 @@ package dev.tidewater.node.schema;
 
 import dev.tidewater.api.registry.Schemas;
 import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.schema.SchemaBook;
@@ -12,86 +13,132 @@ import dev.tidewater.kafka.WriteOnceRecord;
 import dev.tidewater.node.job.JobRecord;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /// Settles a job's facts about schemas. The topic `JOB.schemas` puts proposals in order, so anyone may propose, a
 /// deposed
 /// leader too. The store gets each fact that has counted before anything acts on it, so no loss in Kafka undoes one,
 /// and
 /// the topic mends the store in turn. Its calls block, and it is for one thread.
-public final class SchemaLog {
+public final class SchemaLog implements AutoCloseable {
     /// @param job its id, since a restored job has the same topic
     private record Proposal(String job, SchemaFact fact) {}
 
+    private record Seen(long offset, long stampMs, int hash) {
+        static Seen of(LogRecord record) {
+            return new Seen(
+                    record.offset(),
+                    record.timestampMs(),
+                    Arrays.hashCode(record.value().toArray()));
+        }
+    }
+
     private final Topics topics;
     private final Partition partition;
-    private final String store;
+    private final SchemaFiles files;
     private final String job;
     private final SchemaBook book = new SchemaBook(List.of());
 
     /// The names of the files that it has read or written.
     private final Set<String> sound = new HashSet<>();
 
+    /// It stays open, since connecting takes far longer than settling a fact.
+    private @Nullable BlockingLog log;
+
+    private @Nullable Seen last;
+
     /// The store is given by its URL.
     public SchemaLog(Topics topics, JobRecord job, String store) {
         this.topics = topics;
         this.partition = new Partition(Schemas.topicOf(job.name()), 0);
-        this.store = store;
+        this.files = new SchemaFiles(CheckpointStore.attach(store), job.id());
         this.job = job.id();
     }
 
     /// All that has counted so far. It writes nothing.
     public SchemaBook read() throws IOException {
-        try (CheckpointStore attached = CheckpointStore.attach(store)) {
-            catchUp(new SchemaFiles(attached, job), List.of());
-        }
+        catchUp(List.of());
         return book;
     }
 
     /// Proposes some facts, and returns all that have counted so far, once the store has them.
     public SchemaBook settle(List<? extends SchemaFact> proposals) throws IOException {
-        try (CheckpointStore attached = CheckpointStore.attach(store)) {
-            SchemaFiles files = new SchemaFiles(attached, job);
-            catchUp(files, proposals);
-            for (SchemaFact fact : book.facts()) {
-                if (!sound.contains(fact.name())) {
-                    files.put(fact);
-                    sound.add(fact.name());
-                }
+        catchUp(proposals);
+        for (SchemaFact fact : book.facts()) {
+            if (!sound.contains(fact.name())) {
+                files.put(fact);
+                sound.add(fact.name());
             }
         }
         return book;
     }
 
-    /// The store's facts come first, since the topic may have lost them. Kafka may then use their offsets again, so the
-    /// topic is read from its start.
-    private void catchUp(SchemaFiles files, List<? extends SchemaFact> proposals) throws IOException {
+    /// The store's facts come first, since the topic may have lost them.
+    private void catchUp(List<? extends SchemaFact> proposals) throws IOException {
         Set<String> names = new HashSet<>(files.names());
         sound.retainAll(names);
-        for (String name : names) {
-            if (!sound.contains(name)) {
-                files.find(name).ifPresent(fact -> {
-                    book.add(fact);
-                    sound.add(name);
-                });
-            }
+        names.removeAll(sound);
+        for (SchemaFact fact : files.findAll(names)) {
+            book.add(fact);
+            sound.add(fact.name());
         }
-        if (!topics.exists(partition.topic())) {
+        if (log == null && !topics.exists(partition.topic())) {
             if (proposals.isEmpty()) {
                 return;
             }
             new WriteOnceRecord(topics, partition.topic()).createTopic();
         }
-        try (BlockingLog log = new BlockingLog(topics)) {
-            proposals.forEach(fact -> log.append(partition, Json.write(new Proposal(job, fact))));
-            log.read(partition, 0, log.end(partition, Log::endOffset), record -> {
-                Proposal proposal = Json.read(record.value().toArray(), Proposal.class);
-                if (job.equals(proposal.job())) {
-                    book.add(proposal.fact());
+        try {
+            BlockingLog open = log != null ? log : new BlockingLog(topics);
+            log = open;
+            proposals.forEach(fact -> open.append(partition, Json.write(new Proposal(job, fact))));
+            readOn(open);
+        } catch (RuntimeException e) {
+            disconnect();
+            throw e;
+        }
+    }
+
+    /// Kafka may have lost records and used their offsets again. The topic is then read from its start.
+    private void readOn(BlockingLog open) {
+        long end = open.end(partition, Log::endOffset);
+        Seen before = last;
+        last = null;
+        if (before != null && before.offset() < end) {
+            open.read(partition, before.offset(), end, record -> {
+                if (last != null || before.equals(Seen.of(record))) {
+                    take(record);
                 }
             });
         }
+        if (last == null) {
+            open.read(partition, 0, end, this::take);
+        }
+    }
+
+    private void take(LogRecord record) {
+        Proposal proposal = Json.read(record.value().toArray(), Proposal.class);
+        if (job.equals(proposal.job())) {
+            book.add(proposal.fact());
+        }
+        last = Seen.of(record);
+    }
+
+    @Override
+    public void close() {
+        disconnect();
+        files.store().close();
+    }
+
+    private void disconnect() {
+        if (log != null) {
+            log.close();
+        }
+        log = null;
+        last = null;
     }
 }

@@ -62,10 +62,11 @@ public final class SinkSchemas {
 
     /// Settles the facts with which a job begins. Call it before the job's record is written.
     public static void begin(Topics topics, JobRecord job, String store, List<SchemaFact> facts) {
-        try {
-            if (!facts.isEmpty()) {
-                new SchemaLog(topics, job, store).settle(facts);
-            }
+        if (facts.isEmpty()) {
+            return;
+        }
+        try (SchemaLog log = new SchemaLog(topics, job, store)) {
+            log.settle(facts);
         } catch (IOException e) {
             throw unstored(e);
         }
@@ -73,11 +74,11 @@ public final class SinkSchemas {
 
     /// Registers and settles what a later version of a job needs.
     public static void ensure(Config config, Topics topics, JobRecord job, Graph version) {
-        try {
-            if (version.schemas().isUsed()) {
-                SchemaLog log = new SchemaLog(topics, job, job.store(config));
-                log.settle(register(config, version, log.read()));
-            }
+        if (!version.schemas().isUsed()) {
+            return;
+        }
+        try (SchemaLog log = new SchemaLog(topics, job, job.store(config))) {
+            log.settle(register(config, version, log.read()));
         } catch (IOException e) {
             throw unstored(e);
         }
