@@ -15,7 +15,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.*;
 
 /// On a real cluster: how long the first record of a new schema waits, and `rejects retry` at two sizes, also when it
-/// is killed again and again. `java -cp 'LIB/*' Outside.java NEW_DIR`
+/// is killed again and again. `java -cp 'LIB/*:broker/target/test-classes' Outside.java NEW_DIR`
 public class Outside {
     static MockRegistry registry = MockRegistry.start();
     static KafkaProducer<byte[], byte[]> producer;
@@ -75,6 +75,7 @@ public class Outside {
     static void retry(int id, int count, boolean kills, Admin admin) throws Exception {
         long before = end(admin, "schemas.rejects");
         send(id, 1, count);
+        if (kills) System.out.println("verify, while the input waits: " + command("verify").waitFor());
         while (command("schemas", "give-up", "" + id).waitFor() != 0) Thread.sleep(500);
         while (end(admin, "schemas.rejects") < before + count) Thread.sleep(100);
         registry.put(id, "AVRO", Framed.readingIn(1).toString());

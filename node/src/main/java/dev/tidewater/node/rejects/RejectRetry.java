@@ -85,7 +85,7 @@ public final class RejectRetry {
         return job + ".retries";
     }
 
-    /// @param isDry whether only to count
+    /// Sends the chosen rejects, or with `isDry` only counts them.
     public static Outcome run(Cluster cluster, Choice choice, boolean isDry, Consumer<String> warn) {
         String topic = topicOf(cluster.job().name());
         if (cluster.job().topics().containsKey(topic)
