@@ -167,8 +167,8 @@ class ComparedStandbysTest {
     /// The drift comes after the last mark, and shows only in the exchange. The standby may lose the bin again before
     /// it has been compared, and its own successor then computes what it did.
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aFirstDriftThatWasSentEarlyStillStopsItsBin(boolean movesOn) {
+    @ValueSource(strings = {"stays", "moves on", "dies"})
+    void aFirstDriftThatWasSentEarlyStillStopsItsBin(String standbysFate) {
         try (Scene scene = scene(1)) {
             LaneLedger ledger = scene.watchLedger();
             scene.pass(15);
@@ -176,14 +176,29 @@ class ComparedStandbysTest {
             scene.pass(8);
             long owner = ledger.status(0).head().writer().id();
             Node ownersNode = scene.cluster.writer(owner).node();
-            drifts = _ -> scene.cluster.writer(owner) != null;
+            Node standbysNode = scene.cluster.workers().stream()
+                    .filter(node -> !node.equals(ownersNode))
+                    .findAny()
+                    .orElseThrow();
+            standbysNode.machine().pause();
+            drifts = _ -> true;
             send(scene, "other");
             scene.world.scheduler().runFor(20 * MS);
             drifts = _ -> false;
+            standbysNode.machine().resume();
 
             Runnable heal = killOwner(scene, ledger);
+            send(scene, "more");
+            scene.pass(1);
             assertThat(hasSuccessorSent(scene, ledger)).isTrue();
-            if (movesOn) {
+            if (standbysFate.equals("dies")) {
+                scene.cluster
+                        .writer(ledger.status(0).head().writer().id())
+                        .node()
+                        .kill();
+                ownersNode.start();
+                scene.pass(3);
+            } else if (standbysFate.equals("moves on")) {
                 int early = ledger.status(0).head().generation();
                 ownersNode.start();
                 scene.pass(1);

@@ -375,22 +375,22 @@ public final class LaneLedger {
 
     private Verdict onReleased(Released released) {
         BinSet started = released.bins().minus(unscanned);
-        Set<Long> heads = new TreeSet<>(); // A generation has one writer.
+        if (released.sinksOnly()) {
+            noteOpenSender(released.generation(), started);
+        }
         BinSet ended = statuses.update(started, status -> {
-            Tenure head = liveHead(status, released.generation());
-            if (head == null || head.generation() == status.newestGeneration()) {
+            Tenure head = supersededHead(status, released.generation());
+            if (head == null) {
                 return null;
             }
-            heads.add(head.writer().id());
+
             // The old owner has all that a standby needs, so it is for the leader to drop it.
             BinStatus next = status.ended(head::equals);
             return format >= Formats.THIRD
                     ? next
                     : next.unpinnedUnlessTenured(head.writer().id());
         });
-        if (released.sinksOnly()) {
-            heads.forEach(writer -> openSenders.add(writer, released.generation(), ended));
-        }
+
         setCuts(
                 released.bins(),
                 released.cuts(),
@@ -403,6 +403,20 @@ public final class LaneLedger {
                                 : cut));
         ended.stream().forEach(bin -> origins.onReleased(bin, lastCut(bin).timeMs() == released.agreedMs()));
         return Verdict.of(ended);
+    }
+
+    /// The head tenure, if it is of this generation and may release.
+    private @Nullable Tenure supersededHead(BinStatus status, int wanted) {
+        Tenure head = liveHead(status, wanted);
+        return head == null || head.generation() == status.newestGeneration() ? null : head;
+    }
+
+    private void noteOpenSender(int releasedIn, BinSet named) {
+        BinSet ending = BinSet.of(named.stream().filter(bin -> supersededHead(statuses.get(bin), releasedIn) != null));
+        if (!ending.isEmpty()) {
+            Tenure head = statuses.get(ending.firstFrom(0)).tenures().getFirst();
+            openSenders.add(head.writer().id(), releasedIn, ending);
+        }
     }
 
     private Verdict onScanned(Scanned scanned) {

@@ -1,6 +1,7 @@
 package dev.tidewater.core.worker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tidewater.api.Codecs;
@@ -136,9 +137,13 @@ public final class Drill implements Clock {
     private void takeOver(Party from, Party to) {
         record(new LedgerRecord.Evicted(TERM, from.writer.id(), "drill"));
         assign(to);
-        record(new LedgerRecord.Fenced(
-                from.writer.id(), log.endOffsets(layout.stage(0).sinks(0)).join()));
+        List<Long> ends = log.endOffsets(layout.stage(0).sinks(0)).join();
+        record(new LedgerRecord.Fenced(from.writer.id(), ends, null, true));
         workUntil(to, Holding::isSending);
+        record(new LedgerRecord.Fenced(from.writer.id(), ends));
+        // This log acknowledges at once, so no release has needed one.
+        record(new LedgerRecord.Delivered(generation, BinSet.EMPTY, List.of()));
+        workUntil(to, holding -> requireNonNull(holding.ownership()).isCompared());
     }
 
     private void assign(Party to) {

@@ -13,6 +13,9 @@ import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.Signer;
 import dev.tidewater.core.worker.WorkerRig;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -104,8 +107,8 @@ class OpenSendersTest {
 
     /// The input comes long after the successor's tenure has begun.
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void anInputThatFailsOnlyOnTheSuccessorIsRejectedUnlessTheOpenSenderGotThroughIt(boolean hasGotThrough) {
+    @ValueSource(strings = {"its record", "a later frontier", "neither"})
+    void anInputThatFailsOnlyOnTheSuccessorIsRejectedUnlessTheOpenSenderGotThroughIt(String inExchange) {
         WorkerRig successor = succeed(value -> {
             if (value.startsWith("9000/")) {
                 throw new NoClassDefFoundError("Rare");
@@ -117,13 +120,19 @@ class OpenSendersTest {
         assertThat(successor.decisions()).isEmpty();
 
         owner.time.wallMs = 9_000;
-        if (hasGotThrough) {
+        if (inExchange.equals("its record")) {
             owner.work();
+        } else if (inExchange.equals("a later frontier")) {
+            new Control.Frontier(9_001)
+                    .appendTo(
+                            owner.log.appender(owner.layout.stage(1).partition(0)),
+                            new Signer(owner.layout.spec()),
+                            new LaneId(1, 0));
         }
         owner.record(fence(false));
         successor.pass(10_000);
 
-        assertThat(successor.decisions()).hasSize(hasGotThrough ? 0 : 1);
+        assertThat(successor.decisions()).hasSize(inExchange.equals("neither") ? 1 : 0);
     }
 
     @Test
