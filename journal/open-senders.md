@@ -59,4 +59,6 @@ The protocol's own timing still moved four seeds that pinned open bugs, and each
 Thirteen planted faults remove one rule each, and the first 120 seeds among slow trios find them all. One was at first missed in 250 seeds: counting a release's exchange records before they are delivered.
 It needs the old owner to die with records still queued, so faults now also strike a writer that has just become an open sender.
 
+Three more concern a drift or a late frontier that no seed draws, and `ComparedStandbysTest` and `OpenSendersTest` find those. Both missed them at first, one because the standby of its scene had drifted too.
+
 The first version spun. A bin that waited for its replay to reach a witness reported progress each time that it was looked at.
