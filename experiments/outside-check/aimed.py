@@ -10,10 +10,10 @@ SETTINGS = {"repinned": {"checkpoint-interval": "100ms", "worker-memory": "256m"
 
 
 @contextlib.contextmanager
-def ledgers():
+def ledgers(job="fleet"):
     """Yields a list that grows by the ledgers' records other than marks, each with its "partition"."""
     records = []
-    with subprocess.Popen(["kcat", "-Cqu", "-b", addresses(BROKERS, 0), "-t", "fleet.ledger", "-f", r"%p %s\n"],
+    with subprocess.Popen(["kcat", "-Cqu", "-b", addresses(BROKERS, 0), "-t", f"{job}.ledger", "-f", r"%p %s\n"],
                           stdout=subprocess.PIPE) as kcat:
         def read():
             for line in kcat.stdout:

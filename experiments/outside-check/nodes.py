@@ -3,7 +3,7 @@ import contextlib, http.client, json, os, struct, subprocess, sys, time, urllib.
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-BROKERS = [f"broker-{i}" for i in range(3)]
+BROKERS = [f"broker-{i}" for i in range(int(os.environ.get("OUTSIDE_CHECK_BROKERS", 3)))]
 COORDINATORS = [f"coordinator-{i}" for i in range(2)]
 WORKERS = [f"worker-{i}" for i in range(3)]
 NODES = BROKERS + COORDINATORS + WORKERS
@@ -103,13 +103,14 @@ class Cluster:
                               stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=timeout)
 
     def api(self, path, method="GET", timeout=3):
-        """The first answer of any coordinator, or None if it was refused or nobody answered."""
+        """The first answer of any coordinator, or None if it was refused or nobody answered. `failure` then says which."""
         for address in addresses(COORDINATORS, 0, "http://").split(","):
             request = urllib.request.Request(f"{address}/api/{path}", method=method, headers={"Authorization": f"Bearer {self.token}"})
             try:
                 return json.load(urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=timeout))
             except urllib.error.HTTPError as error:
+                self.failure = repr(error)
                 if error.code != 503:
                     return None
-            except (OSError, http.client.HTTPException):
-                pass
+            except (OSError, http.client.HTTPException) as error:
+                self.failure = repr(error)
