@@ -37,7 +37,7 @@ def nft_table(name, hook, rules):
 
 class Cluster:
     def __init__(self, release, folder, settings):
-        self.release, self.folder, self.processes = release, folder, {}
+        self.release, self.folder, self.processes, self.failure = release, folder, {}, None
         self.token, self.config = os.urandom(32).hex(), folder / "tidewater.conf"
         (folder / "logs").mkdir(parents=True)
         (folder / "token").write_text(self.token)
@@ -109,7 +109,8 @@ class Cluster:
             try:
                 return json.load(urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=timeout))
             except urllib.error.HTTPError as error:
-                self.failure = repr(error)
+                with contextlib.suppress(OSError, http.client.HTTPException):
+                    self.failure = error.read().decode()
                 if error.code != 503:
                     return None
             except (OSError, http.client.HTTPException) as error:

@@ -28,7 +28,7 @@ public final class Relay implements Job {
             context.put(EVENTS, count);
             context.emit(value + " " + count + " " + context.timeMs());
             if (number(value) % 33 == stage && Files.exists(Path.of(System.getenv("CLOCK_FILE") + ".sick"))) {
-                throw new AssertionError("this worker is sick");
+                throw new LinkageError("this worker is sick");
             }
         }
     }

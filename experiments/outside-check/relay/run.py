@@ -167,10 +167,10 @@ class Run:
             case "kill": return self.down(name)
             case "empty" | "old": return self.down(name, how if name in WORKERS else "kept")
 
-    def hand_on(self, worker):
+    def hand_on(self, worker, planned=""):
         stage = self.rng.choice([0, 0, 0, 1])
         first = self.rng.randrange(BINS[stage] // 2)
-        plan = self.cluster.api(f"move?stage={stage}&bins={first}-{first + BINS[stage] // 2}&worker={worker}", "POST", timeout=2)
+        plan = self.cluster.api(f"move?stage={stage}&bins={first}-{first + BINS[stage] // 2}&worker={worker}{planned}", "POST", timeout=2)
         say(f"  move {stage}/{first}-{first + BINS[stage] // 2} to {worker}", "" if plan else f"({self.cluster.failure})")
 
     def round(self, how):
@@ -181,10 +181,14 @@ class Run:
             if args.sick and (patient := rng.choice([owner, owner, heir, third, None])):
                 say("  sick:", patient)
                 blows.enter_context(self.sick(patient))
-            time.sleep(-time.time() % 3 + rng.choice([2.6, 2.9, 0, 1]))  # Windows close at each multiple of 3 s.
+            # Windows close at each multiple of 3 s. The plans' ledger is with the exchanges, so most moves are given beforehand.
+            begins = time.time() // 3 * 3 + 6 + rng.choice([-0.4, -0.1, 0, 1])
+            if rng.random() < 0.7:
+                self.hand_on(heir, f"&plannedMs={int((begins + rng.uniform(0, 0.8)) * 1000)}")
+            time.sleep(max(0, begins - time.time()))
             for each in self.hindrances(how, owner, leader):
                 hindered.enter_context(each)
-            for worker in rng.choice([[], [heir], [heir], [heir, third], [heir, owner]]):
+            for worker in rng.choice([[], [], [third], [owner]]):
                 self.hand_on(worker)
                 time.sleep(rng.uniform(0.1, 1.2))
             for name in rng.choice([[owner], [owner], [heir], [owner, heir], [heir, owner], [owner, leader], [leader, owner], []]):
