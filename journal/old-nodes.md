@@ -20,6 +20,7 @@ The simulator's old jobs were written by today's code, held at an old format.
 
 Each of the six releases was built from its commit, and ran one job through a drain, an upgrade and a takeover. It was then stopped, killed or saved, and got more input while it was down. That gives 14 copies, with 6 MB in all.
 `OldJobsTest` opens each, sends more input, waits for the newest rules, kills a worker, and compares up to 13 sinks with values that `ShopHistory` works out from the input alone.
+Its first version would have passed with unreadable checkpoints, since a bin then replays its whole lane. A copy with damaged manifests showed that, and the test now also reads the workers' logs.
 
 - **The date.** Windows, sessions and timers have to be open in the copy and closed in the test, on any day. So the copies are made under `faketime`, in one hour of 2024, and those operators keep their input for an hour. Other state lives for 100,000 days. The test's broker deletes nothing by age.
 - **Kafka's data** is a broker's own folder, since a job knows its topics by their ids and its fences by markers. No producer could write those again.

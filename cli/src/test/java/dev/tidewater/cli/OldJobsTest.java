@@ -9,6 +9,7 @@ import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.ConfigFile;
 import dev.tidewater.node.config.Setting;
+import dev.tidewater.node.local.Directory;
 import dev.tidewater.node.local.LocalCluster;
 import dev.tidewater.node.local.Ports;
 import java.io.IOException;
@@ -95,6 +96,7 @@ class OldJobsTest {
                 open();
                 topics.sendSales(ShopHistory.STORED, 480);
                 assertOutputs(topics, 480);
+                assertCheckpointsWereRead(nodes);
 
                 assertThat(Waits.until(PATIENCE, POLL, () -> hasNewestRules(nodes)))
                         .as(() -> name() + ": " + status(nodes))
@@ -127,6 +129,15 @@ class OldJobsTest {
                     .forEach((sink, values) -> assertThat(values)
                             .as("%s: %s after %d sales", name(), sink, sales)
                             .isEqualTo(wanted.get(sink)));
+        }
+
+        /// The lanes are whole, so a bin that took its checkpoint for damaged would still come to the right output.
+        private void assertCheckpointsWereRead(LocalCluster nodes) throws IOException {
+            for (Directory.Node node : nodes.nodes()) {
+                assertThat(Files.readAllLines(Path.of(node.log())))
+                        .as("%s: the log of %s", name(), node.name())
+                        .noneMatch(line -> line.contains("WARN BinLoader") || line.contains("WARN BinFiles"));
+            }
         }
 
         /// A restored job has them from its start.
