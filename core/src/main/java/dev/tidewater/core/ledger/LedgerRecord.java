@@ -136,11 +136,9 @@ public sealed interface LedgerRecord {
     /// A writer sends no more in this lane. It has sent nothing in any tenure that it has not [Ceased] or [Released],
     /// even in one that begins after this record.
     record Stopped(long writer) implements LedgerRecord, Versioned {
-        public static final int FORMAT = Formats.FOURTH;
-
         @Override
         public int format() {
-            return FORMAT;
+            return Formats.FOURTH;
         }
     }
 
@@ -148,22 +146,18 @@ public sealed interface LedgerRecord {
     ///
     /// @param generation the lane's highest when the bins were counted
     record Marked(long writer, int generation, Mark mark) implements LedgerRecord, Versioned {
-        public static final int FORMAT = Formats.THIRD;
-
         @Override
         public int format() {
-            return mark.place().exchangeOffsets().isEmpty() ? FORMAT : OpenSenders.FORMAT;
+            return mark.place().exchangeOffsets().isEmpty() ? Formats.THIRD : OpenSenders.FORMAT;
         }
     }
 
     /// All that these bins have sent to the sinks before some offsets is counted by their cuts and marks. It counts
     /// like a [Marked].
     record Still(long writer, int generation, BinSet bins, List<Long> sinkOffsets) implements LedgerRecord, Versioned {
-        public static final int FORMAT = Formats.FOURTH;
-
         @Override
         public int format() {
-            return FORMAT;
+            return Formats.FOURTH;
         }
     }
 
@@ -219,33 +213,27 @@ public sealed interface LedgerRecord {
 
     /// Lets bins whose current checkpoint is damaged go back to one of a restore point.
     record Recalled(long term, BinSet bins, Checkpoint checkpoint) implements LedgerRecord, Versioned {
-        public static final int FORMAT = Formats.FOURTH;
-
         @Override
         public int format() {
-            return FORMAT;
+            return Formats.FOURTH;
         }
     }
 
     /// Decides that an input is rejected. It counts if it comes from the bin's owner, once that tenure has started
     /// and the [OpenSenders] are settled.
     record Rejected(int generation, Rejection rejection) implements LedgerRecord, Versioned {
-        public static final int FORMAT = 2;
-
         @Override
         public int format() {
-            return FORMAT;
+            return Formats.SECOND;
         }
     }
 
     /// A call of job code has hung, and its process is being replaced. It is true whoever writes it, and decides
     /// nothing.
     record Hung(HungCall call) implements LedgerRecord, Versioned {
-        public static final int FORMAT = 3;
-
         @Override
         public int format() {
-            return FORMAT;
+            return Formats.THIRD;
         }
     }
 

@@ -11,7 +11,6 @@ import dev.tidewater.sim.world.Actor;
 import dev.tidewater.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /// A worker process: a few writers over one disk.
 public final class WorkerNode implements Node {
@@ -107,20 +106,17 @@ public final class WorkerNode implements Node {
     }
 
     /// Records the first of its calls that hangs, and starts afresh once that is acknowledged or has taken too long.
-    void restartAfter(@Nullable Partition ledger, LedgerRecord.Hung record) {
+    void restartAfter(Partition ledger, LedgerRecord.Hung record) {
         if (isRestarting) {
             return;
         }
         isRestarting = true;
         Actor actor = machine.newActor();
-        Appender appender =
-                ledger == null ? null : cluster.world().brokers().connect(actor).appender(ledger);
-        if (appender != null) {
-            LedgerCodec.append(appender, record);
-        }
+        Appender appender = cluster.world().brokers().connect(actor).appender(ledger);
+        LedgerCodec.append(appender, record);
         long deadlineMs = machine.nowMs() + 5_000;
         actor.start(() -> {
-            if (appender == null || appender.acknowledged() > 0 || machine.nowMs() >= deadlineMs) {
+            if (appender.acknowledged() > 0 || machine.nowMs() >= deadlineMs) {
                 kill();
                 start();
             }

@@ -14,7 +14,6 @@ import dev.tidewater.core.coordinator.planning.AutoPlanner;
 import dev.tidewater.core.coordinator.planning.RemedyPlanner;
 import dev.tidewater.core.coordinator.runtime.Every;
 import dev.tidewater.core.model.Clock;
-import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,7 +70,6 @@ public final class Steering {
     public void onArrival(Member member) {
         if (member.silences() > 1
                 && !roster.isStarved()
-                && ledger.state().format() >= Formats.FIFTH
                 && !roster.isDemoted(member)
                 && roster.takers().stream().anyMatch(other -> other.silences() == 0 && !roster.isDemoted(other))) {
             controller.onDemoted(member.worker(), clock.nowMs());

@@ -15,7 +15,6 @@ import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.BridgeShare;
-import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
@@ -409,9 +408,6 @@ public final class LaneWorker implements AutoCloseable {
 
     /// The versions that its cursors have met, if the ledger does not show them yet.
     public WorkerMessage.@Nullable Upgraded upgraded() {
-        if (ledger.format() < Formats.THIRD) {
-            return null;
-        }
         List<JobVersion> recorded =
                 ledger.status(Stage.HOUSEKEEPING_BIN).current().versions();
         return cursors.all().stream()
@@ -491,11 +487,6 @@ public final class LaneWorker implements AutoCloseable {
         return inStep != null ? inStep : combiner.recordOf(hang);
     }
 
-    /// The newest of the [Formats] that may be written, as far as it has read the ledger.
-    public int format() {
-        return ledger.format();
-    }
-
     /// Whether it has caught up with its ledger since it began or was last paused.
     public boolean isInformed() {
         return isInformed;
@@ -536,17 +527,16 @@ public final class LaneWorker implements AutoCloseable {
         } catch (LogGapException | OutgrownException _) {
             return true;
         }
-        if (isEvicted() || ledger.format() == Formats.FIRST) {
+        if (isEvicted()) {
             return true;
         }
         confirmation.onRead(ledgerReader.position());
         if (ceasing == null) {
-            boolean mayStop = ledger.format() >= LedgerRecord.Stopped.FORMAT;
             ceasing = new Ceasing(
                     holdings(),
                     outlet,
                     controls,
-                    mayStop ? new LedgerRecord.Stopped(context.writer().id()) : null);
+                    new LedgerRecord.Stopped(context.writer().id()));
         }
         var _ = doubted.compare(COMPARED_PER_CYCLE);
         boolean isCeased = ceasing.advance();

@@ -22,18 +22,15 @@ public final class Ceasing {
     /// By generation and bin.
     private final Map<Integer, SortedMap<Integer, Cut>> cuts = new TreeMap<>();
 
-    private final LedgerRecord.@Nullable Stopped stopped;
+    private final LedgerRecord.Stopped stopped;
     private final AckBarrier sent;
     private @Nullable AckBarrier recorded;
 
     /// Stops the holdings' tenures from sending.
     ///
-    /// @param stopped covers the tenures that have not started, unless the lane's format is too old for it
+    /// @param stopped covers the tenures that have not started
     public Ceasing(
-            Collection<Holding> holdings,
-            Outlet outlet,
-            ControlAppender controls,
-            LedgerRecord.@Nullable Stopped stopped) {
+            Collection<Holding> holdings, Outlet outlet, ControlAppender controls, LedgerRecord.Stopped stopped) {
         this.stopped = stopped;
         this.controls = controls;
         for (Holding holding : holdings) {
