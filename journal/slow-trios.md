@@ -20,7 +20,13 @@ It needs no new question to the brokers. Its leaders stay where they are. A clus
 
 ## What was seen
 
-Both runs had six brokers, 500 events/s and four cores of an overloaded machine, so their times say little. One trio ran for a tenth of the time. Every output was right in both.
+`bench G3-trio --seconds 8` lets a lane's trio, of nine brokers, run for a tenth of the time under 20,000 events/s. It ran once, at ed5e2901, on a 32-core machine that ran nothing else, and every output was right.
+The trio was named after **19.8 s, where the target is 5.** The move took 2.3 s, and the scores' p99 went from 17 ms to 872 and then to 13. No worker was evicted.
+
+We did not trace the late naming. A broker that is stopped for 45 ms at a time answers only about half of the questions 20 ms late, and all three must reach 14 in 20 within five seconds of each other.
+Adding up the three brokers' evidence should be quicker, and has not been tried.
+
+Two earlier runs had six brokers, 500 events/s and four cores of an overloaded machine, so their times say little. Every output was right in both.
 
 | The slow trio | Named | Moved |
 |---|---|---|

@@ -43,4 +43,4 @@ On loopback nothing else differs either. With a limited link, windows took 42% o
 We had expected the scores to pay for it. `BurstWindow` keeps a burst's queue to about one more trip, which is probably why they did not.
 The weather may hide a cost of a few milliseconds that calm machines would show. Clusters of up to five brokers have always had this placement.
 
-An existing job keeps its placement until `place-partitions` is given. `experiments/windows-sinks/with-exchanges.patch` brings the former rule back.
+An existing job keeps its placement until `place-partitions` is given. `experiments/windows-sinks/with-exchanges.patch` brings the former rule back, at 2223791b.
