@@ -44,11 +44,11 @@ Two things rested on the late rise of the format:
 
 ## The runs
 
-`experiments/migration/across` ran the fleet job at 2,000 events/s on a very busy machine, once each, and ended with `verify`.
+`experiments/migration/across` ran the fleet job at 2,000 events/s on a very busy machine, and ended with `verify`.
 
 | From | Way | Result |
 |---|---|---|
-| 0.6.0 | One node at a time, brokers too, under load throughout | All outputs of 611,918 inputs were right. |
+| 0.6.0 | One node at a time, brokers too, under load throughout | All outputs were right, of 611,918 inputs and, with a later build, of 516,914. |
 | 0.5.0 | A new worker and a new coordinator beside the old nodes, then all killed and started anew, then an old worker | Each was refused with the advice. All outputs of 400,749 inputs were right. |
 | 0.5.0 | Killed while a resize's new layout was following | The resize ended. The 131,073 scores after its takeover were right, as were the other sinks, and earlier output was not compared. |
 
