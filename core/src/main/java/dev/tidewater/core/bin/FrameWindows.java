@@ -172,14 +172,13 @@ final class FrameWindows {
         room.judge(count, written.length());
     }
 
-    /// @param mayAddRows whether a new window may have a row
-    void commit(Bin bin, long nowMs, boolean mayAddRows) {
+    void commit(Bin bin, long nowMs) {
         for (int i = 0; i < count; i++) {
             Change change = changes[i];
             WindowTable table = change.table;
             totalOf(change);
             if (table == null) {
-                keep(bin, change.window, mayAddRows && change.isApart && isWorthRow(change.window, nowMs), 0);
+                keep(bin, change.window, change.isApart && isWorthRow(change.window, nowMs), 0);
             } else if (!table.update(change.row, total)) {
                 bin.windows.remove(table, change.row);
                 keep(bin, change.window, isWorthRow(change.window, nowMs), 1 + total.length() / 2);

@@ -100,6 +100,13 @@ public final class OneBin {
         bin.restore(ByteBuffer.wrap(extra));
     }
 
+    /// Takes all the heap that rows could borrow, until it is restored.
+    void keepWindowsInCells() {
+        for (long bytes = Integer.MAX_VALUE; bytes > 0; ) {
+            bytes = budget.lend(bytes) ? bytes : bytes / 2;
+        }
+    }
+
     long heapBytes() {
         return budget.usedBytes();
     }

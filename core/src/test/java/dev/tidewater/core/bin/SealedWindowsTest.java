@@ -11,7 +11,6 @@ import dev.tidewater.api.State;
 import dev.tidewater.api.Windowed;
 import dev.tidewater.api.Windows;
 import dev.tidewater.core.bin.OneBin.Event;
-import dev.tidewater.core.model.Formats;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/// Windows in cells, as before the third format or when rows have no room. An event's value is its own time. Windows
+/// Windows in cells, as when rows have no room. An event's value is its own time. Windows
 /// are 10 ms long, and close 2 ms after their end.
 class SealedWindowsTest {
     private static final int ROOMY = 1 << 20;
@@ -42,7 +41,7 @@ class SealedWindowsTest {
                 0,
                 ROOMY,
                 in -> counts(in, 10).filter(closed::add).map(String::valueOf).sink("out", Codecs.strings()));
-        one.runner.setFormat(Formats.SECOND);
+        one.keepWindowsInCells();
         List.of(Event.of(1, "a", "1"), Event.of(2, "a", "2")).forEach(one::applyInTurn);
 
         assertThat(one.applyAhead(Event.of(13, "a", "13"))).isEqualTo(Passing.APPLIED);
@@ -62,7 +61,7 @@ class SealedWindowsTest {
                 in -> counts(in.map(time -> time.equals("13") ? fail() : time), 10)
                         .map(_ -> fail())
                         .sink("out", Codecs.strings()));
-        one.runner.setFormat(Formats.SECOND);
+        one.keepWindowsInCells();
         one.applyInTurn(Event.of(1, "a", "1"));
 
         assertThat(one.applyAhead(Event.of(13, "a", "13"))).isEqualTo(Passing.WAITS_FOR_CELL);
@@ -78,7 +77,6 @@ class SealedWindowsTest {
             counts(in, 10).map(_ -> fail()).sink("out", Codecs.strings());
             in.process("alarm", new BrokenAlarm()).sink("rings", Codecs.strings());
         });
-        one.runner.setFormat(Formats.NEWEST);
         one.applyInTurn(Event.of(1, "a", "1"));
 
         assertThat(one.applyAhead(Event.of(16, "a", "16"))).isEqualTo(Passing.WAITS_FOR_CELL);
@@ -112,7 +110,7 @@ class SealedWindowsTest {
     @Test
     void anEventOnADetourPassesAClosedWindowButNeverRunsItsTimer() {
         OneBin one = new OneBin(0, ROOMY, in -> counts(in, 10).map(_ -> fail()).sink("out", Codecs.strings()));
-        one.runner.setFormat(Formats.SECOND);
+        one.keepWindowsInCells();
         one.applyInTurn(Event.of(1, "a", "1"));
 
         assertThat(one.runner.applyPastWindows(one.bin, one.classify(Event.of(13, "a", "13")), 13))

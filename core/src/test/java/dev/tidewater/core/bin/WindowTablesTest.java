@@ -8,7 +8,6 @@ import dev.tidewater.api.KeyedStream;
 import dev.tidewater.api.Windowed;
 import dev.tidewater.api.Windows;
 import dev.tidewater.core.bin.OneBin.Event;
-import dev.tidewater.core.model.Formats;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -57,7 +56,7 @@ class WindowTablesTest {
 
     private static OneBin inCells(Consumer<KeyedStream<String, String>> job) {
         OneBin one = new OneBin(0, ROOMY, job);
-        one.runner.setFormat(Formats.SECOND);
+        one.keepWindowsInCells();
         return one;
     }
 
@@ -147,7 +146,6 @@ class WindowTablesTest {
         assertThat(old[0]).isEqualTo((byte) 1);
 
         one.restore(old, ROOMY);
-        one.runner.setFormat(Formats.THIRD);
         List.of("c", "b", "a").forEach(key -> one.applyInTurn(Event.of(2, key, "2")));
         assertThat(one.cells.cells).hasSize(1);
         one.workOff(30);

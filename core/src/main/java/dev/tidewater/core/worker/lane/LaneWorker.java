@@ -169,7 +169,7 @@ public final class LaneWorker implements AutoCloseable {
     /// @throws LogGapException if the ledger is gone, or records of it that it had to act on
     public boolean doWork() {
         boolean worked = readLedger();
-        runner.setFormat(ledger.format());
+
         if (isEvicted()) {
             return true;
         }
