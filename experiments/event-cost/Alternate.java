@@ -21,6 +21,7 @@ public final class Alternate {
                     .getMethod("setUp", String[].class)
                     .invoke(null, (Object) new String[] {work.toString(), System.getProperty("cells", "12"), System.getProperty("stateMiB", "1260")}));
         }
+        long[] digests = builds.stream().mapToLong(build -> build.applyAsLong(-Integer.getInteger("digested", 1_600_000))).toArray();
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long[][] ns = new long[builds.size()][ROUNDS], bytes = new long[builds.size()][ROUNDS];
         for (int round = -60; round < ROUNDS; round++) {
@@ -36,7 +37,7 @@ public final class Alternate {
         for (int i = 0; i < ns.length; i++) {
             Arrays.sort(ns[i]);
             Arrays.sort(bytes[i]);
-            System.out.printf("%5d ns an event (least %d), %4d bytes allocated: %s%n", ns[i][ROUNDS / 2], ns[i][0], bytes[i][ROUNDS / 2], args[i + 1]);
+            System.out.printf("%5d ns an event (least %d), %4d bytes allocated, digest %016x: %s%n", ns[i][ROUNDS / 2], ns[i][0], bytes[i][ROUNDS / 2], digests[i], args[i + 1]);
         }
         System.exit(0);
     }
