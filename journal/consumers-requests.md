@@ -28,3 +28,4 @@ Only the chosen ones were built. The verdicts on the others come from Kafka's so
 - Nodes of 0.6.0 still send the former request, so upgrade Tidewater before Kafka.
 
 **Tests.** `DeposedLeaderTest`, whose brokers all refuse as 4.5 does, and `LeaderMoverTest` and `BrokerFailureTest` on real ones.
+In one run of `experiments/slow-brokers`, both coordinators named the broker whose disk was slowed, and no other.

@@ -8,4 +8,4 @@
 - **When it can happen.** The bad batch must lie between the log's end and the index entry before that, and the patrol must not have reached it yet.
 - **Fix.** `FollowerPlaces` has `LogSegment.read` give the lesser of the batch's offset and the asked one, so no follower counts as further than it asked. It replaces one instruction. By its source, a stock Kafka has the same fault.
 - **Without a patch.** We found no way. If the leader keeps its place, the patrol stops it and sets the only copy of those records aside.
-- **Tests.** `FollowerPlacesTest`, and `bad-batch`.
+- **Tests.** `FollowerPlacesTest`, and `bad-batch`, which passed in its one run since.
