@@ -56,6 +56,10 @@ A lane still stops once 4 MiB wait for one exchange partition, and its marks and
 The simulator could not show any of this, since its brokers had no queue and its fence was one round trip. `Trios` add those, in seeds of their own, so that no other seed draws anything new.
 The protocol's own timing still moved four seeds that pinned open bugs, and each of those is now a scene.
 
+With sending early too, 1,100 seeds among slow trios passed, as did 1,200 ordinary ones, 150 more with losses, and 60 whole runs among slow trios.
+Two runs of `chaos`, with 32 faults in all, kept every promise. Their four cores were starved, so that a worker took over 20 s to start, and some scores waited 30 to 42 s. In the shorter run, the phases' log shows the time going to loads and replays.
+Its median wait was 1.9 s and its worst 30 s. The same faults cost 0.6.0 2.0 s and 12 s a few minutes later. One run each on such a machine cannot tell them apart, so that comparison has to be made again.
+
 Thirteen planted faults remove one rule each, and the first 120 seeds among slow trios find them all. One was at first missed in 250 seeds: counting a release's exchange records before they are delivered.
 It needs the old owner to die with records still queued, so faults now also strike a writer that has just become an open sender.
 
