@@ -52,6 +52,10 @@ abstract class SavepointReading extends Action {
         @Nullable
         String operator;
 
+        @Option(names = "--key", paramLabel = "KEY", description = "Only the lines that show this `key`.")
+        @Nullable
+        String key;
+
         @Option(
                 names = "--raw",
                 description = "Prints only Base64, and so runs none of the code that the savepoint holds.")
@@ -59,9 +63,14 @@ abstract class SavepointReading extends Action {
 
         @Override
         void read(String place, IntPredicate shares) throws IOException {
+            if (key != null && isRaw) {
+                throw misuse("--raw shows no decoded key, so it takes no --key.");
+            }
             List<Object> lines = new ArrayList<>();
             SavepointDump.dump(place, new SavepointDump.Choice(stage, operator, shares, isRaw), line -> {
-                lines.add(line);
+                if (key == null || key.equals(line.get("key"))) {
+                    lines.add(line);
+                }
                 if (lines.size() == LINES_AT_ONCE) {
                     print(lines);
                 }

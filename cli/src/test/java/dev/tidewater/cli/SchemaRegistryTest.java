@@ -237,6 +237,10 @@ class SchemaRegistryTest {
         assertThat(tidewater("rejects", "retry")).contains("nothing to send", "before the job was restored");
         assertThat(tidewater("savepoint", "dump", dir.resolve("saved").toString()))
                 .doesNotContain("not known");
+        assertThat(tidewater("savepoint", "dump", dir.resolve("saved").toString(), "--key", "k1")
+                        .lines())
+                .isNotEmpty()
+                .allMatch(line -> line.contains("\"key\":\"k1\""));
     }
 
     private void refuseAnotherRegistry() {

@@ -12,6 +12,7 @@ import dev.tidewater.api.graph.ExpiringStates;
 import dev.tidewater.api.graph.FixedWindows;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.api.registry.SchemaAwaited;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.savepoint.Item;
@@ -226,7 +227,7 @@ public final class SavepointDump {
                         JobEnvironment.callWith(
                                 requireNonNull(layout).graph().loader(),
                                 () -> textOf(Codecs.decode(codec, bytes.toArray()))));
-            } catch (RuntimeException e) {
+            } catch (RuntimeException | SchemaAwaited e) {
                 line.put(field + "Error", e.toString());
             }
         }

@@ -3,7 +3,6 @@ package dev.tidewater.tools.verify;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.registry.SchemaAwaited;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
@@ -131,11 +130,6 @@ public final class VerifyCommand implements Callable<Integer> {
             return decline(
                     e.getMessage()
                             + " The check starts from that savepoint; --from names another place, or a later savepoint of the job");
-        } catch (IllegalStateException e) {
-            if (!SchemaAwaited.isIn(e)) {
-                throw e;
-            }
-            return decline(e.getMessage() + "; see `tidewater status`");
         }
 
         // A log may also go back while it is being compared.
