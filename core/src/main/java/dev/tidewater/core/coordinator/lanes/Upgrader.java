@@ -10,7 +10,6 @@ import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.Clock;
-import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
@@ -30,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 /// Records upgrades, and announces each in every lane that runs the job's code. Lanes ignore repeats, so a new leader
 /// announces again whatever a lane is not known to have.
 ///
-/// A sender that combines runs the code of the stage that it sends to, and so has to run the same version. From the
-/// third format on, an exchange therefore begins a version no earlier than its senders have, which is at the upgrade's
+/// A sender that combines runs the code of the stage that it sends to, and so has to run the same version. An
+/// exchange therefore begins a version no earlier than its senders have, which is at the upgrade's
 /// time unless one of them heard late. Senders in turn use a version only where the exchanges are known to have it.
 ///
 /// An exchange that a version adds goes first instead, since it has no earlier code for its senders' records.
@@ -171,11 +170,10 @@ public final class Upgrader {
             relist();
         }
         List<JobVersion> upgrades = ledger.state().upgrades();
-        boolean mayCombine = ledger.state().format() >= Formats.THIRD;
         Map<LaneId, Long> limitsMs = new HashMap<>();
         for (Lane lane : lanes) {
             Stage stage = layout.stage(lane.id().stage());
-            boolean followsSenders = mayCombine && stage.kind() == Stage.Kind.EXCHANGE;
+            boolean followsSenders = stage.kind() == Stage.Kind.EXCHANGE;
             int known = versions.newestIn(lane).number();
             List<JobVersion> lacking =
                     upgrades.stream().filter(each -> each.number() > known).toList();
@@ -189,7 +187,7 @@ public final class Upgrader {
             }
         }
         limitFrontiers.accept(limitsMs);
-        combinable = mayCombine ? versions.spansInExchanges(upgrades) : List.of();
+        combinable = versions.spansInExchanges(upgrades);
     }
 
     /// They go in order, so no lane skips one. Returns whether all have been appended.
