@@ -10,6 +10,7 @@ enum Disturbance {
     OVERLOAD(true),
     OVERLOAD_ALL_AND_ADD(false),
     OVERLOAD_ALL_AND_DRAIN(false),
+    SURGE(false),
     RUSH_HOURS(false),
     RUSH_HOURS_WITH_AUTOPILOT(false),
     KILL_WORKER(true),

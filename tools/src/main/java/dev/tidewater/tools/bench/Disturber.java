@@ -43,8 +43,11 @@ final class Disturber {
     private static final double OVERLOAD = 1.5;
     private static final double OVERLOAD_OF_ALL = 2;
     private static final int ADDED_WORKERS = 2;
+    static final Duration RUSH_TURN = Duration.ofSeconds(30);
     /// With the time after it, each of the four zones has had its rush hour, and the first a second one.
-    private static final Duration RUSH_HOURS = Duration.ofMinutes(4);
+    private static final Duration RUSH_HOURS = RUSH_TURN.multipliedBy(4);
+
+    private static final Duration SURGE = Duration.ofSeconds(10);
 
     private static final long NO_LAG_MS = 250;
 
@@ -114,9 +117,9 @@ final class Disturber {
                 heal();
                 return figures;
             }
-            case RUSH_HOURS, RUSH_HOURS_WITH_AUTOPILOT -> {
-                operator.autopilot(disturbance == Disturbance.RUSH_HOURS_WITH_AUTOPILOT);
-                Waits.sleep(RUSH_HOURS);
+            case SURGE, RUSH_HOURS, RUSH_HOURS_WITH_AUTOPILOT -> {
+                operator.autopilot(disturbance != Disturbance.RUSH_HOURS);
+                Waits.sleep(disturbance == Disturbance.SURGE ? SURGE : RUSH_HOURS);
                 return new PlanLog(operator.moves()).figures();
             }
             case KILL_WORKER, KILL_RACK, KILL_WORKER_AND_STANDBY -> kill();

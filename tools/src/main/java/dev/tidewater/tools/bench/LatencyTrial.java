@@ -105,7 +105,9 @@ final class LatencyTrial {
         if (spec.disturbance != null) {
             Rig.progress(spec.meaning);
             if (spec.disturbance.hasRushHours()) {
-                run.beginRushHours();
+                run.beginRushHours(Disturber.RUSH_TURN);
+            } else if (spec.disturbance == Disturbance.SURGE) {
+                run.beginSurge();
             }
             long startNs = System.nanoTime();
             Map<String, Double> own = engine.disturb(spec.disturbance);

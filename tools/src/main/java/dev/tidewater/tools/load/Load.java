@@ -157,12 +157,17 @@ public final class Load {
             }
         }
 
-        /// From now on, most of the events go to a quarter of the lanes, which changes every minute.
-        public void beginRushHours() {
-            rushHours.set(WallClock.nowUs(), Long.MAX_VALUE, RushHours.USUAL_TURN);
+        /// From now on, a quarter of the lanes get three times their events.
+        public void beginSurge() {
+            rushHours.surge(WallClock.nowUs());
         }
 
-        /// The same for one phase, with a change after each `turn`.
+        /// From now on, most of the events go to a quarter of the lanes, which changes after each `turn`.
+        public void beginRushHours(Duration turn) {
+            rushHours.set(WallClock.nowUs(), Long.MAX_VALUE, turn);
+        }
+
+        /// The same for one phase.
         public void planRushHours(Latencies.Phase phase, Duration turn) {
             rushHours.set(phase.from() * 1_000_000, phase.to() * 1_000_000, turn);
         }

@@ -10,12 +10,21 @@ final class RushHours {
     private static final int ZONES = 4;
     private static final double RUSH_SHARE = 0.7;
 
-    private record Span(long fromUs, long untilUs, long turnUs) {}
+    private static final double SURGE = 3;
 
-    private volatile Span span = new Span(0, 0, 1);
+    /// The last two are the factors of the zone whose turn it is, and of the others.
+    private record Span(long fromUs, long untilUs, long turnUs, double rush, double calm) {}
+
+    private volatile Span span = new Span(0, 0, 1, 1, 1);
 
     void set(long fromUs, long untilUs, Duration turn) {
-        span = new Span(fromUs, untilUs, turn.toNanos() / 1000);
+        span = new Span(
+                fromUs, untilUs, turn.toNanos() / 1000, ZONES * RUSH_SHARE, ZONES * (1 - RUSH_SHARE) / (ZONES - 1));
+    }
+
+    /// Has the first zone send three times as much for good, and the others as much as ever.
+    void surge(long fromUs) {
+        span = new Span(fromUs, Long.MAX_VALUE, Long.MAX_VALUE, SURGE, 1);
     }
 
     /// What a lane sends, over what it would with an even load.
@@ -25,6 +34,6 @@ final class RushHours {
             return 1;
         }
         boolean rushes = (nowUs - now.fromUs) / now.turnUs % ZONES == lane % ZONES;
-        return ZONES * (rushes ? RUSH_SHARE : (1 - RUSH_SHARE) / (ZONES - 1));
+        return rushes ? now.rush : now.calm;
     }
 }

@@ -8,6 +8,16 @@ import org.junit.jupiter.api.Test;
 
 class RushHoursTest {
     @Test
+    void aSurgeStaysInOneZone() {
+        RushHours rush = new RushHours();
+        rush.surge(10_000_000);
+
+        assertThat(rush.factor(4, 9_999_999)).isEqualTo(1);
+        assertThat(rush.factor(4, 900_000_000)).isEqualTo(3);
+        assertThat(rush.factor(5, 900_000_000)).isEqualTo(1);
+    }
+
+    @Test
     void theRushMovesOnAfterEachTurnAndEndsWithItsPhase() {
         RushHours rush = new RushHours();
         rush.set(10_000_000, 70_000_000, Duration.ofSeconds(30));
