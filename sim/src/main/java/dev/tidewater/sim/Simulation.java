@@ -195,7 +195,7 @@ public final class Simulation {
         FrontiersStopAtHandoffs frontiers = new FrontiersStopAtHandoffs(handoffs, ledgers);
         ledgers.watch(frontiers);
         cluster.tap(frontiers::onMessage);
-        StepsAccountForReleases steps = new StepsAccountForReleases(layout, world.brokers());
+        StepsAccountForReleases steps = new StepsAccountForReleases(layout);
         ledgers.watch(steps);
         AgreedTimeHolds agreedTime = new AgreedTimeHolds(layout, handoffs);
         if (calm) {

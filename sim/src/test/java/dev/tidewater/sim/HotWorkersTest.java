@@ -14,6 +14,7 @@ import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.cluster.WorkerNode;
 import dev.tidewater.sim.world.Dice;
+import dev.tidewater.sim.world.Machine;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -158,6 +159,21 @@ class HotWorkersTest {
             assertThat(scene.waitMs(LoadedScene.ANSWERS, 0.99, fromMs + 15_000, fromMs + 20_000))
                     .isLessThan(50);
             assertThat(scene.leader().status().workers()).allMatch(worker -> worker.demoted() == null);
+        }
+    }
+
+    /// Its thread is full for a while after each, but gains on its lanes.
+    @ParameterizedTest
+    @ValueSource(longs = {300, 700})
+    void pausesMoveNothing(long pauseMs) {
+        try (LoadedScene scene = warmScene(Extra.NOTHING, true)) {
+            Machine machine = scene.cluster.workers().getFirst().machine();
+            scene.scheduler.every(3_100 * MS, () -> {
+                machine.pause();
+                scene.scheduler.after(pauseMs * MS, machine::resume);
+            });
+            feed(scene, 20, 1.4, 1, 1, 1);
+            assertThat(scene.leader().moves()).isEmpty();
         }
     }
 

@@ -41,6 +41,9 @@ final class Relief {
     /// A closing holds up the events whose timers are due. That is no overload unless it lasts for so many reports.
     private static final int CLOSING_REPORTS = 5 * Gauge.SECOND;
 
+    /// Events that take this share of a thread are about to queue, though they may not be late yet.
+    private static final double SATURATED = 0.85;
+
     private record Moved(long timeMs, Slot from, LaneId lane, BinSet bins) {}
 
     private record Stuck(Watched writer, Shedding shedding, boolean isUrgent) {}
@@ -53,7 +56,8 @@ final class Relief {
         this.targetMs = targetMs;
     }
 
-    /// A writer that is late has to be busy for less time, and may have a lower load, since it has shown the harm.
+    /// A writer that is late or saturated has to be busy for less time, and may have a lower load, since it has shown
+    /// the harm.
     private boolean isHot(Gauge gauge) {
         if (gauge.busyReports() < 3) {
             return false;
@@ -61,8 +65,12 @@ final class Relief {
         if (gauge.isInClosing() && gauge.busyReports() < CLOSING_REPORTS) {
             return false;
         }
+        // It is only making up for a lone pause.
+        if (gauge.howMany(2 * Gauge.SECOND, report -> report.pauseMs() > 2 * targetMs) == 1) {
+            return false;
+        }
         boolean isLate = gauge.report(0).effort().behindMs() > targetMs;
-        return isLate
+        return isLate || gauge.share(3, Effort::eventsUs) >= SATURATED
                 ? gauge.load() > Shedding.ROOMY
                 : gauge.busyReports() > Gauge.SECOND && gauge.load() > Shedding.HOT;
     }

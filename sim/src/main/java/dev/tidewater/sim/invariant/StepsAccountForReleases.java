@@ -2,65 +2,35 @@ package dev.tidewater.sim.invariant;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.core.coordinator.cluster.ClusterRecord;
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.ledger.History;
-import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Transfer;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.plan.Step;
-import dev.tidewater.sim.log.Brokers;
-import dev.tidewater.sim.log.Stored;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /// What `moves` shows agrees with what `owners --history` shows, whoever led meanwhile. A completed step's bins have
 /// reached its destination. Each released tenure was superseded by a step of its own, which completed or lost its
-/// destination, or else by an assignment that was made while its worker was demoted.
+/// destination.
 public final class StepsAccountForReleases implements Invariant {
     private final Layout layout;
     private final Map<LaneId, History> histories = new HashMap<>();
     /// By generation.
     private final Map<Bin, NavigableMap<Integer, LedgerRecord.Assign>> assignments = new HashMap<>();
 
-    private final Set<String> demoted = new HashSet<>();
-    /// For each assignment without a step, the workers whose demotions may account for it.
-    private final Map<LedgerRecord.Assign, Set<String>> excused = new HashMap<>();
-
-    public StepsAccountForReleases(Layout layout, Brokers brokers) {
-        brokers.partition(layout.clusterLedger()).observe(this::onClusterRecord);
+    public StepsAccountForReleases(Layout layout) {
         this.layout = layout;
         layout.lanes().forEach(lane -> histories.put(lane, new History(layout, lane)));
-    }
-
-    private void onClusterRecord(Stored record) {
-        if (LedgerCodec.decode(
-                                requireNonNull(record.payload().key()),
-                                requireNonNull(record.payload().value()),
-                                ClusterRecord.class)
-                        instanceof ClusterRecord.Decided decided
-                && decided.decision() instanceof ClusterRecord.Demoted demotion) {
-            if (demotion.reason() == null) {
-                demoted.remove(demotion.worker());
-                return;
-            }
-            demoted.add(demotion.worker());
-            // Its assignments are in other partitions, and may have landed first.
-            excused.entrySet().stream()
-                    .filter(each -> each.getKey().term() == decided.term())
-                    .forEach(each -> each.getValue().add(demotion.worker()));
-        }
     }
 
     @Override
@@ -71,9 +41,6 @@ public final class StepsAccountForReleases implements Invariant {
     @Override
     public void onDecision(LaneId lane, LedgerRecord record, BinSet bins) {
         if (record instanceof LedgerRecord.Assign assign) {
-            if (assign.cause() == null) {
-                excused.computeIfAbsent(assign, _ -> new HashSet<>()).addAll(demoted);
-            }
             bins.stream()
                     .forEach(bin -> assignments
                             .computeIfAbsent(new Bin(lane, bin), _ -> new TreeMap<>())
@@ -115,9 +82,6 @@ public final class StepsAccountForReleases implements Invariant {
                         .higherEntry(ended.generation())
                         .getValue();
                 Transfer.Cause cause = assign.cause();
-                if (excused.getOrDefault(assign, Set.of()).contains(ended.worker())) {
-                    continue;
-                }
                 unused.remove(unused.stream()
                         .filter(step -> cause != null && step.plan() == cause.plan() && step.step() == cause.step())
                         .filter(step -> accountsFor(step, next))
