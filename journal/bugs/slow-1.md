@@ -20,3 +20,5 @@ One run each at cee1e6c0, on 32 cores, with every output right:
 
 A worker that [stutters](../slow-workers.md#stutters-single-stalls-and-cold-code) is now demoted. In the simulator, output is prompt again within 1.5 s. That has not been run on a quiet machine.
 With a load of 100, one run at 2,000 events/s took 6.13 s, with every output right.
+
+[The controller](../controller.md) demotes the test's worker within 0.8 s. Its only standby is slowed five times, is cold, and cannot catch up, so the bins still stay for longer than the test allows.
