@@ -65,6 +65,7 @@ These were found with real workers in the simulator (`HotWorkersTest`, `Demotion
 | A step to a standby waited for capacity like any other. | Old figures sent a hot key to a worker that could not carry it. Its bin counted as leaving, so nothing else was done, and its keys stayed 170 ms late for ten seconds. | Such a step is rolled back after 2.5 s if it gains nothing. That key was prompt after 5 s. |
 | A thread that was full but not yet late had to be so for six reports. | Real surges of 91% to 93% were noticed after more than a second. | Three reports at 85%. |
 | With that, any full thread counted. | A pause of 300 or 700 ms moved bins, since the thread is full while it makes up for it. | Not within two seconds of a lone pause. |
+| A worker was able to work again only if under a third of its time was denied. | With brokers and workers starved on four cores, one worker owned nothing for a whole run while the others were 25 s behind. That rule is the likely cause. | Where most wait as much, it is enough to run half as long as they do. That run was not repeated. |
 | One report had to show output waiting for Kafka. | A writer with little output was evicted beside a slow exchange. | Any of three. |
 | An owner without warm standbys was waited for ten takeovers long. | Its bins waited 5.9 s on full cores, and the takeover then took about one. | Four. |
 

@@ -57,7 +57,7 @@ final class Diagnosis {
             return Optional.empty();
         }
         double denied = owner.share(FEW, Effort::deniedUs);
-        boolean isGrave = denied >= MOSTLY_DENIED;
+        boolean isGrave = isStarvedAlone(denied, peers);
         long pauseMs = owner.mean(0, FEW, Vitals::pauseMs);
         if (!(isGrave ? standsOut(owner, peers) : pauses(owner, Gauge.KEPT) >= 0.8 * Gauge.KEPT)
                 || pauseMs <= LATER * peers.median(Figure.PAUSE_MS)) {
@@ -73,6 +73,15 @@ final class Diagnosis {
                         isGrave ? Verdict.CRIPPLED : Verdict.ERRATIC,
                         "%s, and its thread keeps being stopped for %d ms"
                                 .formatted(Bottleneck.PROCESSOR.text(), pauseMs)));
+    }
+
+    /// Where most machines are short of time, one stands out only if it runs for under half as long as they do.
+    private static boolean isStarvedAlone(double waiting, Peers peers) {
+        if (waiting < MOSTLY_DENIED) {
+            return false;
+        }
+        double usual = peers.median(Figure.WAITING);
+        return usual < MOSTLY_DENIED || COSTLIER * (1 - waiting) < 1 - usual;
     }
 
     /// Where all machines pause now and then, a few pauses in a row are chance, and it takes two seconds of them.
@@ -118,7 +127,7 @@ final class Diagnosis {
         }
         Standbys others = standbys.get();
         double standbysUs = peers.worst(others.writers(), Figure.COST_US);
-        boolean mostlyWaits = owner.share(reports, effort -> effort.deniedUs() + effort.diskUs()) >= MOSTLY_DENIED;
+        boolean mostlyWaits = owner.waiting(reports) >= MOSTLY_DENIED;
         if (standbysUs == 0 || costUs <= COSTLIER * standbysUs || !(others.coverAll() || mostlyWaits)) {
             return Optional.empty();
         }
@@ -158,7 +167,7 @@ final class Diagnosis {
     /// Whether a demoted writer could do a usual share of the work, however late.
     boolean isAble(Watched writer, Peers peers) {
         Gauge gauge = writer.gauge;
-        return gauge.share(Gauge.SECOND, effort -> effort.deniedUs() + effort.diskUs()) < MOSTLY_DENIED
+        return !isStarvedAlone(gauge.waiting(Gauge.SECOND), peers)
                 && !(gauge.load() > Shedding.GOAL / 2
                         && gauge.ownCostUs(2 * Gauge.SECOND) > COSTLIER * peers.median(Figure.COST_US));
     }

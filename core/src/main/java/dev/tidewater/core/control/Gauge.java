@@ -102,6 +102,11 @@ final class Gauge {
                 / (double) Math.max(1, sum(reports, report -> report.effort().spanUs()));
     }
 
+    /// The share of its time in which it waited for a core or a disk.
+    double waiting(int reports) {
+        return share(reports, effort -> effort.deniedUs() + effort.diskUs());
+    }
+
     /// What an item of its own bins has cost it, with any wait for a core or a disk.
     double ownCostUs(int reports) {
         return sum(reports, Vitals::ownUs)

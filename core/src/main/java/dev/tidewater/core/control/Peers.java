@@ -16,6 +16,8 @@ final class Peers {
         LATE_MS((seen, reports) -> seen.gauge.mean(0, reports, Vitals::lateMs)),
         /// Of the bins that it follows too.
         WORST_MS((seen, reports) -> seen.gauge.mean(0, reports, Vitals::worstMs)),
+        /// The share of its time in which it waited for a core or a disk.
+        WAITING((seen, reports) -> seen.gauge.waiting(reports)),
         STANDBYS_BEHIND_MS((seen, _) -> seen.seat.standbysBehindMs()),
         /// A standby does without small batches and waits for the disk, so its own bins may show more of the cost.
         COST_US((seen, reports) -> Math.max(seen.gauge.ownCostUs(reports), seen.gauge.standbyCostUs(reports)));

@@ -70,9 +70,10 @@ final class Relief {
             return false;
         }
         boolean isLate = gauge.report(0).effort().behindMs() > targetMs;
-        return isLate || gauge.share(3, Effort::eventsUs) >= SATURATED
-                ? gauge.load() > Shedding.ROOMY
-                : gauge.busyReports() > Gauge.SECOND && gauge.load() > Shedding.HOT;
+        if (isLate || gauge.share(3, Effort::eventsUs) >= SATURATED) {
+            return gauge.load() > Shedding.ROOMY;
+        }
+        return gauge.busyReports() > Gauge.SECOND && gauge.load() > Shedding.HOT;
     }
 
     private boolean hasExcess(Watched writer, Fleet fleet) {

@@ -106,6 +106,22 @@ class ControllerTest {
     }
 
     @Test
+    void oneThatIsNoWorseThanOverloadedOthersIsPutToWorkAgain() {
+        first.slowdown = 3;
+        first.pauseMs = 45;
+        fleet.run(2_000);
+        assertThat(first.isDemoted).isTrue();
+
+        for (Machine machine : fleet.machines) {
+            machine.slowdown = 3;
+            machine.pauseMs = 45;
+        }
+        fleet.run(10_000);
+        assertThat(first.isDemoted).isFalse();
+        assertThat(first.bins).isNotEmpty();
+    }
+
+    @Test
     void aKeyThatNeedsAWholeThreadIsLeftAloneOnIt() {
         Bin hot = first.bins.first();
         hot.scale(1 / hot.load());
