@@ -96,6 +96,7 @@ row. *Correctness* marks a choice that was made for right results and not for sp
 | [An overloaded store](slow-store.md) | Fewer and larger requests, and checkpoints that give way | Not measured alone. The longest wait fell from 103-146 s to 32-59. One queue has since replaced two of its parts. |
 | [Sharing the store between its uses](store-queue.md) | One queue, with shares of what is in flight | Not measured. |
 | [Where the time goes at full size](where-the-time-goes.md) | Changing how machines wait for each other, before making them compute less | It measures 0.6.0 on 400 workers. Writers were idle for 80% of the time, and a typical alert took 1.2 s. |
+| [Rough weather on one machine](rough-weather.md) | The case W1, with a floor that goes through the same spells | It measures. Scores take twice the floor, and typical alerts seven times. |
 | [Where windows' sinks belong](windows-sinks.md) | On their lane's trio, and not with the exchanges | On links of 500 Mbit/s, windows' p99 fell from 1,410 to 590 ms. The scores' p99 stayed as it was. |
 | [Four small cures](small-cures.md) | No ration for `TimersDue`, relearning a slow broker's trip, and no leader for a broker that was just slow | Beside a slow broker, windows waited up to 3.8 s and not 12. The fleets' windows had a p99 of 422 ms against 930. |
 | [One tool for large runs](one-tool-for-large-runs.md) | Roles by how late machines wake, racks for distant brokers, one clock, and a check that stops nothing | The last large run had a slow trio, late loads and 22 unchecked lanes. The tool has only been rehearsed on one machine. |
