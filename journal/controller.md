@@ -98,3 +98,6 @@ Each surge took one plan, and no handoff fell back. No worker that was slowed te
 - **Standbys go cold above a third of a thread,** unless the machine has a core to spare, and above half in any case. Four simulated workers with 2.16 threads of work in all had a longest wait of 992 ms in a rush hour, against under 400 with 1.89.
 
 The autopilot therefore stays off for new jobs. It has no pins yet either.
+
+A job of 0.6.0 with three workers was upgraded one node at a time under load, the coordinator first. The new leader relieved a worker of 0.6.0 that was slowed forty times, and every output was right.
+Such a worker does not say where its time goes, so it is judged by its delays and pauses alone, and can still be demoted for being hot.
