@@ -8,6 +8,7 @@ import dev.tidewater.node.config.UserError;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -37,10 +38,20 @@ final class SchemasCommand extends ClusterAction {
         return String.join("\n", lines);
     }
 
-    private static String listOf(List<Integer> ids) {
-        return ids.isEmpty()
-                ? "none"
-                : String.join(", ", ids.stream().map(String::valueOf).toList());
+    /// The ids are in order. More than three in a row are shown as a range.
+    static String listOf(List<Integer> ids) {
+        StringJoiner all = new StringJoiner(", ").setEmptyValue("none");
+        for (int from = 0, to = 0; from < ids.size(); from = ++to) {
+            while (to + 1 < ids.size() && ids.get(to + 1) == ids.get(to) + 1) {
+                to++;
+            }
+            if (to - from >= 3) {
+                all.add(ids.get(from) + "-" + ids.get(to));
+            } else {
+                ids.subList(from, to + 1).forEach(id -> all.add(id.toString()));
+            }
+        }
+        return all.toString();
     }
 
     @Command(
