@@ -51,7 +51,7 @@ The simulated day is `SimulatedDayTest`: 400 workers as queues, six time zones i
 | That, and no bin may go back within half an hour | 127 | 160 s | 751 | 0 |
 
 So a bin may go back, but only as the last resort of an overloaded owner. Its former owner is its standby, and often the only one with room.
-Nearly final rules gave a longest spell of 34, 38 and 27 s on three seeds, each with a median of 1 s. No healthy worker was demoted. Even loads from 3% to 120% moved nothing.
+With the final rules a day of true length (`-Dday.hours=24`) had 558 spells, of 1 s at the median and 40 s at most, and 108 of 69,225 moves took a bin back. Two more seeds of the short day had 38 and 27 s at most, with slightly earlier rules. No healthy worker was demoted. Even loads from 3% to 120% moved nothing.
 
 These were found with real workers in the simulator (`HotWorkersTest`, `DemotionTest`), or with processes.
 
