@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Runs Relay.java on six brokers, of which three have the exchanges, and strikes workers while those three are out of reach.
 
-Each round hinders the exchanges, hands bins on, and then kills, pauses or cuts off an owner, an heir or the leader.
+Each round hinders the exchanges, hands bins on, and then kills, pauses or slows an owner, an heir or the leader.
 It exits with 0 if model.py finds no fault, 1 if it does, and 2 if the run could not be made. It needs what ../all-faults.py needs.
 """
 import argparse, collections, contextlib, itertools, json, os, random, shutil, subprocess, sys, tempfile, threading, time, traceback
@@ -164,6 +164,7 @@ class Run:
         say(f"  {how} {name}")
         match how:
             case "pause": return self.paused(name)
+            case "slow": return aimed.throttled(self.cluster, name)
             case "kill": return self.down(name)
             case "empty" | "old": return self.down(name, how if name in WORKERS else "kept")
 
@@ -193,7 +194,7 @@ class Run:
                 time.sleep(rng.uniform(0.1, 1.2))
             for name in rng.choice([[owner], [owner], [heir], [owner, heir], [heir, owner], [owner, leader], [leader, owner], []]):
                 time.sleep(rng.uniform(0, 2.5))
-                blows.enter_context(self.blow(rng.choice(["kill", "pause", "pause", "empty", "old"]), name))
+                blows.enter_context(self.blow(rng.choice(["kill", "pause", "pause", "slow", "slow", "empty", "old"]), name))
             for stack in rng.sample([blows, hindered], 2):
                 time.sleep(rng.uniform(0.5, 4))
                 stack.close()
