@@ -198,6 +198,7 @@ These entries hold methods and findings more than choices.
 | [The last checks of 0.6.0](release-check-0.6.0.md) | What was run on the release, each failure, and what was not run. |
 | [The outside check of 0.5.0](release-check-0.5.0.md) | Every run on the release and before it, the resizes that were late, and the faults that were planted. |
 | [The check from outside](outside-check.md) | The promises, checked by a harness with none of Tidewater's classes. |
+| [The check from outside, for 0.7.0](outside-check-0.7.0.md) | The new promises, each run and failure, and what was not covered. |
 | [All faults at once](all-faults.md) | The promises under load, through crashes, lost logs and wrong clocks together. |
 | [The check of jobs](job-check.md) | What job authors are promised, and which tests became looser. |
 | [Two test failures that were not reproduced](unexplained-test-failures.md) | Load and pauses changed neither test's result. |

@@ -1,0 +1,64 @@
+# The check from outside, for 0.7.0
+
+Somebody who wrote none of the code recorded what stock clients sent and got back under faults, and held that against models that have none of the engine's classes.
+All runs had four cores of a machine whose load was three to five times its cores, so they say nothing about latency. The scripts are in `experiments/outside-check` and `experiments/fault-scripts`.
+
+## What is promised anew
+
+The five promises are unchanged. The manual and the changelog add these:
+
+| Promise | Checked by |
+|---|---|
+| A takeover or a move waits only for its own lane's brokers, and later stages still get each value once and in order. | `relay/run.py`, for the results but not the wait |
+| A standby that differs from its owner is named. A new owner that differs stops, though its own sinks may first get about a second of output. This is weaker than in 0.6.0. | The stop only, by accident |
+| Tidewater's own brokers never lose a producer's first batch. A forgotten producer goes on, or gets an error. | `brokers/returning` |
+| They keep their logs if they start on a full disk. | `brokers/returning` |
+| They acknowledge no record that only a bad bit shows as replicated. | Not checked |
+| A job of 0.6.0 is upgraded one node at a time. | `relay/run.py --old` |
+| Nodes of earlier releases are refused. | Not checked |
+| A registry's outage only delays records of new schemas. Replays, `verify` and restores need no registry. An id is rejected only once it is given up. | `own-jobs/registered.py` |
+| A slow worker loses bins, and a hot one is relieved. | Only that results stay right |
+| `rejects retry` sends each reject once. | Not checked |
+
+## Two new scenes
+
+With three brokers, the exchanges share them with the lanes, so `all-faults.py` seldom leaves a sender open for long. `relay/run.py` has six. In each round it cuts off, pauses, slows or kills the exchanges' trio,
+moves bins, and strikes owners, heirs and the leader. A quarter of its inputs reach only an exchange, and a quarter only change state. Its model found each of 21 faults that were planted in a good record: a lost, a lost last and a doubled record in each topic.
+
+The plans' ledger lies on the exchanges' trio. While the leader cannot reach that, no move can be given, so most rounds plan theirs beforehand.
+
+`brokers/returning` has 36 producers of Java's client and librdkafka at a time, of which seven use transactions. They come, fall silent and return, while their links to one broker stall for up to 4 s.
+
+## Runs
+
+| Commit | Scene | Verdict |
+|---|---|---|
+| 5b2a6cba | `all-faults.py 107101 --partitioning any --rate 400`: 52 crashes, 12 wrong clocks, two lost logs | All eleven claims about results held. **`RECOVERS` failed**, as told below. |
+| 5b2a6cba | `relay 107201`, `any`, 10 rounds, 52,134 inputs; 54 fences and releases left a sender open | No fault |
+| 3e61c24e | `relay 107202 --sick`, `java`, no standbys | **Bins stopped** in the first round, as told below. |
+| 3e61c24e | The same with the job mended: 14 rounds, 64,656 inputs, 70 open senders, 199 decided rejections | No fault |
+| 12c9c90b | `relay 107203 --sick --old`, from 0.6.0, `any`: 9 rounds, with faults after each worker's and coordinator's turn; 55,467 inputs | No fault, and the format rose to 7 |
+| 12c9c90b | `registered.py --seed 107301`: 264 schemas, seven kinds of outage with kills, `give-up`, an upgrade, `verify` and a restore | No fault in 29,377 outputs and 3,568 rejects |
+| 3e61c24e | `returning expired`: 136 producers, 7,953 confirmed records | None lost, doubled or out of order |
+| 12c9c90b | `returning full`, seed 3: 153 producers, 9,988 records | The same |
+| 12c9c90b | `returning trimmed`, seed 2, twice | **A broker stayed out of sync**, and then **the script counted doubles**, as told below. |
+| d573c449 | The same with the script mended: 108 producers, 4,125 records | None lost, doubled or out of order |
+| d573c449 | `stuck-inputs/run sleep sent` | A hanging call is named and parked, and `skip` and `retry` do as they say. |
+
+## Each failure
+
+- **The replay after a loss did not end within two minutes.** A second cluster ran on the same four cores. By the workers' logs, a start then took 25 to 60 s, and the script killed one about every 20 s,
+  so the leader heard too few workers throughout. The job was level 110 s after the faults had ended.
+- **Bins stopped, because a replay gave other output.** The job threw an `AssertionError` on one worker. The engine counts that as an ordinary exception, which every copy must throw alike, so the stop was right.
+  The manual spoke of any `Error`. The job now throws a `LinkageError`.
+- **Not every broker was in sync two minutes after a pause. This is not traced.** The topic had just been deleted and made again, and another cluster shared the cores. The logs were not kept.
+  Two more runs of that seed, and 14 turns of only those steps, did not show it. It may be J-12. The script now prints the replicas if it happens again, and `KEEP=1` keeps the logs.
+- **1,812 records seemed doubled.** They were exactly what had been read before the trim, which the crash had undone. Kafka notes a log's start only once a minute.
+
+## Not covered
+
+- Latency, and so promise 4, and how soon a takeover or a relief ends.
+- Bridges, tables, resizes and `--keep-state` together with open senders. Several threads on one worker. State larger than memory, and backlogs of more than seconds.
+- The autopilot, `place-partitions`, S3, a stock Kafka, and a power cut.
+- For the registry: Protobuf, keys, references, logins and TLS. The race of `give-up` with a returning registry ended in a refusal of the command, so its other outcome was not seen.
+- Two of three brokers that were started on a full disk had not ended after 20 s, when the script killed them. Their logs were whole afterwards.
