@@ -9,11 +9,12 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 
 /// A bin's tenures tile its time with no gap and no overlap, and anyone can read them in the ledger: generations
 /// rise, tenures end in order, cuts never go back, and each output lies in the tenure that its header names.
@@ -24,8 +25,8 @@ public final class TenuresTile implements Invariant {
     /// The time of each bin's last scan. Until a release passes it, successors fill in the sinks that lagged.
     private final Map<Bin, Long> scannedMs = new HashMap<>();
 
-    /// The bins whose last cut does not say how far the exchanges have acknowledged.
-    private final Set<Bin> openlyCut = new HashSet<>();
+    /// By generation, each bin's cuts that say how far the exchanges have acknowledged. They may come in any order.
+    private final Map<Bin, NavigableMap<Integer, Cut>> wholeCuts = new HashMap<>();
 
     private final ToIntFunction<LaneId> sinksOf;
 
@@ -49,6 +50,8 @@ public final class TenuresTile implements Invariant {
                     cut(bin, scanned.generation(), scanned.bins(), scanned.cuts(), scanned.sinksOnly());
                     scannedMs.put(bin, startMs(bin));
                 }
+                case LedgerRecord.Delivered delivered ->
+                    noteWhole(bin, delivered.generation(), cutOf(bin, delivered.bins(), delivered.cuts()));
                 case LedgerRecord.Fenced fenced ->
                     tenures(bin).removeIf(tenure -> tenure.writer().id() == fenced.writer());
                 default -> {}
@@ -68,16 +71,39 @@ public final class TenuresTile implements Invariant {
         if (tenures(bin).isEmpty() || tenures(bin).getFirst().generation() != generation) {
             throw broken("generation " + generation + " cut " + bin + ", whose tenures are " + tenures(bin));
         }
-        Cut cut = theirCuts.get(named.intersect(BinSet.range(0, bin.index())).size());
+        Cut cut = cutOf(bin, named, theirCuts);
         Cut before = cuts.put(bin, cut);
-        int channels = sinksOnly || openlyCut.contains(bin)
-                ? sinksOf.applyAsInt(bin.lane())
-                : cut.ordinals().size();
-        var _ = sinksOnly ? openlyCut.add(bin) : openlyCut.remove(bin);
-        for (int channel = 0; before != null && channel < channels; channel++) {
-            if (cut.ordinals().get(channel) < before.ordinals().get(channel) || cut.timeMs() < before.timeMs()) {
-                throw broken(bin + " went back from " + before + " to " + cut);
-            }
+        if (before != null) {
+            demandOrder(bin, before, cut, sinksOf.applyAsInt(bin.lane()));
+        }
+        if (!sinksOnly) {
+            noteWhole(bin, generation, cut);
+        }
+    }
+
+    private static Cut cutOf(Bin bin, BinSet named, List<Cut> theirCuts) {
+        return theirCuts.get(named.intersect(BinSet.range(0, bin.index())).size());
+    }
+
+    private void noteWhole(Bin bin, int generation, Cut cut) {
+        NavigableMap<Integer, Cut> known = wholeCuts.computeIfAbsent(bin, _ -> new TreeMap<>());
+        Map.Entry<Integer, Cut> before = known.floorEntry(generation);
+        Map.Entry<Integer, Cut> after = known.higherEntry(generation);
+        if (before != null) {
+            demandOrder(bin, before.getValue(), cut, cut.ordinals().size());
+        }
+        if (after != null) {
+            demandOrder(bin, cut, after.getValue(), cut.ordinals().size());
+        }
+        known.put(generation, cut);
+    }
+
+    private void demandOrder(Bin bin, Cut before, Cut after, int channels) {
+        if (after.timeMs() < before.timeMs()
+                || IntStream.range(0, channels)
+                        .anyMatch(channel -> after.ordinals().get(channel)
+                                < before.ordinals().get(channel))) {
+            throw broken(bin + " went back from " + before + " to " + after);
         }
     }
 
