@@ -976,7 +976,9 @@ class JobRestoreTest {
         Files.delete(Path.of(url, "savepoint", "manifest.json"));
         String record = requireNonNull(savepoint.manifest().record())
                 .toString()
-                .replaceFirst("sha256:\\w+", JobCode.load(config).fingerprint());
+                .replaceFirst("sha256:\\w+", JobCode.load(config).fingerprint())
+                // A table's record names no store, and that of a job which seals a savepoint always does.
+                .replace("\"store\":\"\"", "\"store\":\"%s\"".formatted(url));
         seal(config, JobRecord.decode(record.getBytes(UTF_8)), new SavepointWriter(store, "table"), savepoint.job());
     }
 
