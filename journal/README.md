@@ -161,6 +161,7 @@ All of these are for correctness.
 | [What declared time left open](bridge-time-remainders.md) | A bridge holds time back for an older job's mirror, waits at disorder in a rolling upgrade, and keeps the order of a topic that brokers stamp. |
 | [Dropping repeats](dropping-repeats.md) | Each id is kept with the time at which it passed. |
 | [JSON that loses nothing](json-loses-nothing.md) | A value is kept whole or refused, and a hidden field is never published | Correctness |
+| [Arrays in state](state-arrays.md) | Typed loops that keep the stored form | A get and a put of a `float[600]` take 10 µs against 120. The aim was 3. |
 
 ## Checks and surveys
 
