@@ -44,6 +44,7 @@ The plans' ledger lies on the exchanges' trio. While the leader cannot reach tha
 | 12c9c90b | `returning trimmed`, seed 2, twice | **A broker stayed out of sync**, and then **the script counted doubles**, as told below. |
 | d573c449 | The same with the script mended: 108 producers, 4,125 records | None lost, doubled or out of order |
 | d573c449 | `stuck-inputs/run sleep sent` | A hanging call is named and parked, and `skip` and `retry` do as they say. |
+| 9f624f70 | `relay 107204 --sick`, `java`, with standbys and slowed workers: 14 rounds, 59,219 inputs, 162 open senders | No fault |
 
 ## Each failure
 
@@ -61,4 +62,4 @@ The plans' ledger lies on the exchanges' trio. While the leader cannot reach tha
 - Bridges, tables, resizes and `--keep-state` together with open senders. Several threads on one worker. State larger than memory, and backlogs of more than seconds.
 - The autopilot, `place-partitions`, S3, a stock Kafka, and a power cut.
 - For the registry: Protobuf, keys, references, logins and TLS. The race of `give-up` with a returning registry ended in a refusal of the command, so its other outcome was not seen.
-- Two of three brokers that were started on a full disk had not ended after 20 s, when the script killed them. Their logs were whole afterwards.
+- Two of three brokers that were started on a full disk had not ended after 20 s, when the script killed them. With room, both got back in sync.
