@@ -63,8 +63,9 @@ Retiring always would be simpler. But a broker's crash forgets every producer wh
 | A proxy refuses librdkafka's first batch once and three times, and an idle producer is forgotten; three runs each | A confirmed record is lost after three refusals | 144 of 144 records confirmed and logged once |
 | `first-batch-leaders`: new producers of both clients, through nine pauses, three kills and the elections back | No loss either, since no client thread stalls in it. It guards against what the new answers could cause. | 547 producers and 64,814 records: none lost, doubled or failed |
 
-**`all-faults.py` has not passed seed 106001 since.** On four cores of a machine with a load average of over 120, two runs with `--life lanes savepoint` lost and doubled nothing, but their resize was not decided in time, which ends the faults early.
-0.6.0 failed there in the same way. A third run, without those steps, went through 86 crashes and two lost logs with 1,793,122 inputs. It also kept every promise but that of recovering in time. The seed needs a run on a quiet machine.
+**`all-faults.py` kept every promise with seed 106001 at ed5e2901,** on eight cores, with `--partitioning any --life lanes savepoint` as in the run that had lost records: 56 crashes, two lost logs and 1,163,971 acknowledged inputs.
+That was its fifth run since the fix. The fourth was void, since its Python lacked librdkafka. The first three had missed a time limit, and nothing was changed for this one but the cores. On four cores of a machine with a load average of over 120, two runs with `--life lanes savepoint` lost and doubled nothing, but their resize was not decided in time, which ends the faults early.
+0.6.0 failed there in the same way. A third run, without those steps, went through 86 crashes and two lost logs with 1,793,122 inputs. It also kept every promise but that of recovering in time.
 
 - **What it costs.** A forgotten librdkafka producer whose first batch since then meets step 1 gets a fatal error later, and its application has to make a new one. That takes a producer that was silent on a partition for longer than the input's retention. Nothing that was confirmed is lost.
   A forgotten producer of Java's client waits up to 75 s in that case. An open transaction of librdkafka has to be aborted.
