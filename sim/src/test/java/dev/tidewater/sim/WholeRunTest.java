@@ -86,6 +86,12 @@ class WholeRunTest {
         runCalmly(Event.RESTORE_WITH_SLOW_CLOCK);
     }
 
+    /// In this run, the lone try of an input that has hung meets a schema that its new owner has yet to learn.
+    @Test
+    void aTryThatWaitsForASchemaIsMadeAgain() {
+        new WholeRun(WholeRun.FIRST_SEED + 30050, null).run();
+    }
+
     /// This seed has one lane and no faults.
     private static void runCalmly(Event... events) {
         new WholeRun(WholeRun.FIRST_SEED + 13, List.of(events), null).run();

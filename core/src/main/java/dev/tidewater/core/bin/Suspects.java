@@ -117,7 +117,7 @@ public final class Suspects {
             return holdUp(suspect);
         }
         Failure failure = retry(suspect, call);
-        if (!frame.isCold) {
+        if (!frame.isCold && !awaitsSchema(failure)) {
             suspect.isRetryDue = false;
             if (failure == null || failure.kind() == Failure.Kind.CERTAIN) {
                 waiting.remove(id);
@@ -188,7 +188,7 @@ public final class Suspects {
         if (failure.kind() == Failure.Kind.CERTAIN) {
             return failure.reason();
         }
-        if (SchemaAwaited.isIn(failure.thrown())) {
+        if (awaitsSchema(failure)) {
             frame.isCold = true;
             return null;
         }
@@ -201,6 +201,11 @@ public final class Suspects {
         suspect.failure = failure;
         watch(suspect.bin, frame.timeMs);
         return holdUp(suspect);
+    }
+
+    /// Such a call counts as cold, and so uses up no try.
+    private static boolean awaitsSchema(@Nullable Failure failure) {
+        return failure != null && failure.kind() != Failure.Kind.CERTAIN && SchemaAwaited.isIn(failure.thrown());
     }
 
     private Suspect suspectOfFrame(byte[] itsCause, Failure failure) {
