@@ -45,11 +45,16 @@ The plans' ledger lies on the exchanges' trio. While the leader cannot reach tha
 | d573c449 | The same with the script mended: 108 producers, 4,125 records | None lost, doubled or out of order |
 | d573c449 | `stuck-inputs/run sleep sent` | A hanging call is named and parked, and `skip` and `retry` do as they say. |
 | 9f624f70 | `relay 107204 --sick`, `java`, with standbys and slowed workers: 14 rounds, 59,219 inputs, 162 open senders | No fault |
+| 3c048d46 | `all-faults.py 107101 --partitioning any --rate 400`, now alone on its cores: 153,864 inputs, and a ledger and a source lost | Every claim held |
+| d13eea0a | `all-faults.py 107102 --partitioning java --rate 400`: 152,895 inputs, and all disks and an exchange lost | Every claim held |
+| d13eea0a | `relay 107205 --sick`, `any`: 9 rounds, 48,023 inputs, 79 open senders | No fault |
+
+The last three ran the same product. Nothing later was checked, beginning with 5a123cbd. The registry, the brokers and the rolling upgrade were not checked again on it.
 
 ## Each failure
 
 - **The replay after a loss did not end within two minutes.** A second cluster ran on the same four cores. By the workers' logs, a start then took 25 to 60 s, and the script killed one about every 20 s,
-  so the leader heard too few workers throughout. The job was level 110 s after the faults had ended.
+  so the leader heard too few workers throughout. The job was level 110 s after the faults had ended. Alone on its cores, and on a later commit, that seed's replay took 29 s.
 - **Bins stopped, because a replay gave other output.** The job threw an `AssertionError` on one worker. The engine counts that as an ordinary exception, which every copy must throw alike, so the stop was right.
   The manual spoke of any `Error`. The job now throws a `LinkageError`.
 - **Not every broker was in sync two minutes after a pause. This is not traced.** The topic had just been deleted and made again, and another cluster shared the cores. The logs were not kept.
