@@ -16,6 +16,7 @@ import dev.tidewater.core.worker.holding.Ownership;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -34,7 +35,7 @@ final class SentCheck implements AutoCloseable {
     private final Stage stage;
     private final LaneLedger ledger;
     private final BinRunner runner;
-    private final Map<Suspect, List<ExchangeScan>> scans = new HashMap<>();
+    private final Map<Suspect, List<ExchangeScan>> scans = new LinkedHashMap<>();
     /// For each lane of an exchange, the last one that found nothing.
     private final Map<LaneId, ExchangeScan> latestScans = new HashMap<>();
 
