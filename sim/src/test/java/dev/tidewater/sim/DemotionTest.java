@@ -3,8 +3,11 @@ package dev.tidewater.sim;
 import static dev.tidewater.sim.world.Scheduler.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.sim.LoadedScene.Extra;
 import dev.tidewater.sim.LoadedScene.Load;
 import dev.tidewater.sim.cluster.Setup;
@@ -175,6 +178,26 @@ class DemotionTest {
         victim.start();
         scene.feed(3);
         assertThat(demoted()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anOperatorsMoveEndsItTooUnlessItIsStillSlow(boolean isCured) {
+        Runnable cure = victim.machine().throttle(50 * MS);
+        scene.feed(10, 100);
+        assertThat(demoted()).containsExactly("w1");
+        if (isCured) {
+            cure.run();
+            scene.feed(2, 100);
+        }
+
+        var plan = scene.leader().move(0, BinSet.range(0, 3), "w1", Tenure.AT_ONCE, Start.NOW);
+        scene.feed(20, 100);
+
+        assertThat(plan).isCompleted();
+        assertThat(view().bins()).isEqualTo(isCured ? 3 : 0);
+        assertThat(demoted()).isEqualTo(isCured ? List.of() : List.of("w1"));
+        assertThat(status().movesPending()).isZero();
     }
 
     @Test

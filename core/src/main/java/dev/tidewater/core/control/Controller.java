@@ -52,6 +52,15 @@ public final class Controller {
         var _ = demotions.add(worker, nowMs);
     }
 
+    /// Takes in that a worker's demotion has ended.
+    public void onReinstated(String worker, long nowMs) {
+        demotions.end(worker);
+        watched.values().stream()
+                .filter(writer -> writer.slot.worker().equals(worker))
+                .forEach(writer -> writer.verdict = null);
+        fillsMs.put(worker, nowMs + REFILL_MS);
+    }
+
     /// How much of its work a slow writer is to keep, or null if it has not been found slow.
     public @Nullable Verdict verdictOn(Slot slot) {
         Watched writer = watched.get(slot);
@@ -148,10 +157,7 @@ public final class Controller {
                     own.stream().allMatch(writer -> diagnosis.isWell(writer, peers)),
                     own.stream().mapToLong(writer -> writer.seat.restartedMs()).reduce(Watched.NEVER, Math::max));
             if (demotions.review(worker, health, areNeeded, nowMs)) {
-                watched.values().stream()
-                        .filter(writer -> writer.slot.worker().equals(worker))
-                        .forEach(writer -> writer.verdict = null);
-                fillsMs.put(worker, nowMs + REFILL_MS);
+                onReinstated(worker, nowMs);
                 remedies.add(new Remedy.Reinstate(worker));
             }
         }

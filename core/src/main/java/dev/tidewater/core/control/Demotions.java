@@ -55,22 +55,25 @@ final class Demotions {
         return true;
     }
 
+    void end(String worker) {
+        requireNonNull(spells.get(worker)).isOver = true;
+    }
+
     /// How a demoted worker's writers are doing.
     ///
     /// @param restartedMs a restart is how an operator says that the machine has been mended
     record Health(boolean isHeard, boolean isAble, boolean isWell, long restartedMs) {}
 
-    /// Returns whether the worker's demotion ends.
+    /// Returns whether the worker's demotion is to end.
     boolean review(String worker, Health health, boolean isNeeded, long nowMs) {
         Spell spell = requireNonNull(spells.get(worker));
         spell.seenMs = health.isHeard() ? nowMs : spell.seenMs;
         spell.unableMs = health.isHeard() && health.isAble() ? spell.unableMs : nowMs;
         spell.unwellMs = health.isHeard() && health.isWell() ? spell.unwellMs : nowMs;
         int doublings = Math.min(spell.relapses, MOST_DOUBLINGS);
-        spell.isOver = nowMs - spell.unwellMs >= CALM_MS << doublings
+        return nowMs - spell.unwellMs >= CALM_MS << doublings
                 || (isNeeded && nowMs - spell.unableMs >= NEEDED_CALM_MS << doublings)
                 || health.restartedMs() > spell.beganMs
                 || nowMs - spell.seenMs > MEMORY_MS;
-        return spell.isOver;
     }
 }

@@ -22,6 +22,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -39,8 +40,10 @@ public final class Plans {
     private final Previews previews;
     private final Schedules schedules;
     private final Clock clock;
+    private final Consumer<String> onChosen;
     private long lastId;
 
+    /// @param onChosen is told the worker to which an operator has just sent bins
     public Plans(
             Layout layout,
             ClusterLedger ledger,
@@ -48,7 +51,8 @@ public final class Plans {
             Survey survey,
             PlanningQueue planningQueue,
             PlanViews views,
-            Clock clock) {
+            Clock clock,
+            Consumer<String> onChosen) {
         this.layout = layout;
         this.ledger = ledger;
         this.roster = roster;
@@ -56,6 +60,7 @@ public final class Plans {
         this.planningQueue = planningQueue;
         this.views = views;
         this.clock = clock;
+        this.onChosen = onChosen;
         this.previews = new Previews(
                 layout.spec().incarnation(), ledger.state().leader().term(), roster, clock);
         this.schedules = new Schedules(ledger, clock);
@@ -99,9 +104,11 @@ public final class Plans {
     }
 
     /// Bins that the worker has now get no step, so no other plan may take them away before this one's time.
+    /// A relief may, since it could as well begin a moment later.
     private void checkStaying(Stage stage, BinSet bins, String worker, long timeMs) {
         for (StoredPlan other : ledger.state().plans()) {
             if (other.isApplied()
+                    && other.plan().kind() != Plan.Kind.RELIEF
                     && other.state() != Plan.State.CANCELLED
                     && other.dueMs() <= Math.max(timeMs, clock.wallMs())) {
                 BinSet leaving = BinSet.of(other.pending()
@@ -133,14 +140,11 @@ public final class Plans {
         List<Member> takers = roster.takers().stream()
                 .filter(taker -> taker.worker().equals(worker))
                 .toList();
-        if (takers.isEmpty() && !roster.demoted().containsKey(worker)) {
+        if (takers.isEmpty()) {
             takers = willing().filter(member -> member.worker().equals(worker)).toList();
         }
         if (takers.isEmpty()) {
-            throw invalid(
-                    roster.demoted().containsKey(worker)
-                            ? worker + " is slow; wait until it has kept up for a while, or restart it"
-                            : worker + " is down, drained or stopping; start or undrain it first");
+            throw invalid(worker + " is down, drained or stopping; start or undrain it first");
         }
         return takers;
     }
@@ -213,8 +217,15 @@ public final class Plans {
         checkInTime(plan.plan(), "plan " + id, startAtMs);
         CompletableFuture<PlanView> applied =
                 change(plan, "applied", Set.of(Plan.State.SAVED), Plan.State.RUNNING, startAtMs);
-        previews.onPlanApplied();
+        onApplied(plan.plan());
         return applied;
+    }
+
+    private void onApplied(Plan plan) {
+        previews.onPlanApplied();
+        if (plan.kind() == Plan.Kind.MOVE) {
+            onChosen.accept(plan.subject());
+        }
     }
 
     /// Starts a preview at the time that was asked for, or with 0 at the one that its dry run was given.
@@ -319,7 +330,7 @@ public final class Plans {
 
     private ClusterRecord.Planned planned(Plan plan, Start start) {
         if (start.state() == Plan.State.RUNNING) {
-            previews.onPlanApplied();
+            onApplied(plan);
         }
         lastId = Math.max(lastId, survey.lastPlanInLanes()) + 1;
         return new ClusterRecord.Planned(lastId, plan, start.state(), start.atMs());

@@ -79,6 +79,14 @@ public final class Steering {
         }
     }
 
+    /// An operator who sends bins to a demoted worker says that it will do. It is demoted again if it does not.
+    public void overrule(String worker) {
+        if (roster.demoted().containsKey(worker)) {
+            controller.onReinstated(worker, clock.nowMs());
+            reinstate(worker);
+        }
+    }
+
     public void everySecond() {
         coldCode.noteInput(roster.responsive().stream()
                 .flatMap(member -> loads.last(member).stream())
@@ -103,7 +111,10 @@ public final class Steering {
         for (Remedy remedy : controller.review(fleet, clock.nowMs())) {
             switch (remedy) {
                 case Remedy.Demote(String worker, String reason) -> demote(worker, reason);
-                case Remedy.Reinstate(String worker) -> reinstate(worker);
+                case Remedy.Reinstate(String worker) -> {
+                    reinstate(worker);
+                    autoPlanner.refill(worker);
+                }
                 case Remedy.Hand hand -> hands.add(hand);
                 case Remedy.Copy copy -> planner.copy(copy);
                 case Remedy.Fill fill -> planner.fill(fill);
@@ -132,6 +143,5 @@ public final class Steering {
         LOG.info("{} may be given bins again", worker);
         roster.demoted().remove(worker);
         ledger.decide(new ClusterRecord.Demoted(worker, null));
-        autoPlanner.refill(worker);
     }
 }
