@@ -19,4 +19,10 @@ public record CheckpointId(long writer, long sequence) {
                 ? ORIGIN
                 : new CheckpointId(SEED_WRITER, start.state().checkpoint());
     }
+
+    /// Whether a file that this checkpoint names counts as having been in the store by an earlier one. One of a former
+    /// owner always does.
+    public boolean hadBy(CheckpointId earlier, CheckpointId writtenFor) {
+        return writtenFor.writer != writer || (earlier.writer == writer && writtenFor.sequence <= earlier.sequence);
+    }
 }

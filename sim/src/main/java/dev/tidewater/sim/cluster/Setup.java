@@ -105,9 +105,12 @@ public record Setup(
 
     /// The same, with this share of the model's reads missing memory.
     public Setup withColdShare(double share) {
-        StateHabits cold =
-                new StateHabits(state.real(), state.storeNs(), share, state.mergeAtFiles(), state.flushEvery());
-        return new Setup(workers, threads, coordinators, worker, coordinator, cold, delayUs, batchRecords);
+        return withState(
+                new StateHabits(state.real(), state.storeNs(), share, state.mergeAtFiles(), state.flushEvery()));
+    }
+
+    public Setup withState(StateHabits habits) {
+        return new Setup(workers, threads, coordinators, worker, coordinator, habits, delayUs, batchRecords);
     }
 
     /// Any setup, down to limits so small that every input meets them.
@@ -150,8 +153,7 @@ public record Setup(
 
     /// The same, with the production state backend.
     public Setup withRealState() {
-        StateHabits real =
-                new StateHabits(true, state.storeNs(), state.coldShare(), state.mergeAtFiles(), state.flushEvery());
-        return new Setup(workers, threads, coordinators, worker, coordinator, real, delayUs, batchRecords);
+        return withState(
+                new StateHabits(true, state.storeNs(), state.coldShare(), state.mergeAtFiles(), state.flushEvery()));
     }
 }

@@ -10,6 +10,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.DamagedCheckpointException;
+import dev.tidewater.core.state.Listing;
 import dev.tidewater.core.state.StateBackend;
 import dev.tidewater.sim.state.SimStore.Image;
 import dev.tidewater.sim.world.Actor;
@@ -93,6 +94,24 @@ public final class SimBackend implements StateBackend {
     }
 
     @Override
+    public CompletableFuture<Listing> list(LaneId lane, CheckpointId id, CheckpointId earlier) {
+        CompletableFuture<Listing> result = new CompletableFuture<>();
+        atStore(0, () -> {
+            Map<Integer, Image> manifest = store.manifest(lane, id);
+            if (manifest == null) {
+                result.completeExceptionally(new DamagedCheckpointException(id + " is corrupt or gone", null));
+            } else {
+                result.complete((bin, state) -> ((SimBin) state)
+                        .rebase(requireNonNull(manifest.get(bin)).files()).stream()
+                                .filter(file -> id.hadBy(earlier, file.writtenFor))
+                                .mapToLong(file -> file.bytes)
+                                .sum());
+            }
+        });
+        return result;
+    }
+
+    @Override
     public void hurry(BinState state) {
         ((SimBin) state).hurry();
     }
@@ -115,6 +134,7 @@ public final class SimBackend implements StateBackend {
                 return;
             }
             store.put(lane, written);
+            disk.onUploaded(written);
             atStore(0, () -> {
                 Map<Integer, Image> manifest = new HashMap<>();
                 for (Capture bin : bins) {

@@ -21,6 +21,10 @@ final class SimBin implements BinState {
     private final LaneId lane;
     private final List<SimFile> files;
     private final List<SimFile> missing = new ArrayList<>();
+
+    /// Those of its files that its base does not name, so that its next checkpoint has to store them again.
+    private final Set<SimFile> unstored = new HashSet<>();
+
     private final Set<ByteBuffer> fetching = new HashSet<>();
     private final Set<ByteBuffer> fetched = new HashSet<>();
     private final Map<ByteBuffer, Long> usedMs = new HashMap<>();
@@ -35,7 +39,9 @@ final class SimBin implements BinState {
         this.lane = lane;
         this.files = new ArrayList<>(restored);
         this.urgency = urgency;
-        restored.stream().filter(file -> !backend.disk.files.contains(file)).forEach(missing::add);
+        restored.stream()
+                .filter(file -> !backend.disk.files.contains(file.original))
+                .forEach(missing::add);
         copyNext();
     }
 
@@ -96,7 +102,7 @@ final class SimBin implements BinState {
         backend.atStore(urgency == Urgency.PACED ? file.bytes : 0, () -> {
             if (missing.contains(file) && check(file)) {
                 missing.remove(file);
-                backend.disk.files.add(file);
+                backend.disk.onDownloaded(file);
                 copyNext();
             }
         });
@@ -136,6 +142,8 @@ final class SimBin implements BinState {
             backend.disk.files.add(files.getLast());
             fetched.clear();
         }
+        files.replaceAll(file -> unstored.contains(file) ? new SimFile(id, file) : file);
+        unstored.clear();
         return List.copyOf(files);
     }
 
@@ -152,9 +160,7 @@ final class SimBin implements BinState {
 
     /// Takes back what was sealed for a checkpoint that has failed.
     void unseal(CheckpointId id) {
-        if (!files.isEmpty() && files.getLast().writtenFor.equals(id)) {
-            files.removeLast().cells.forEach(changed::putIfAbsent);
-        }
+        files.stream().filter(file -> file.writtenFor.equals(id)).forEach(unstored::add);
     }
 
     @Override
@@ -183,28 +189,29 @@ final class SimBin implements BinState {
 
     @Override
     public long sizeBytes() {
-        return SimFile.bytesOf(changed) + bytes(files);
+        return SimFile.bytesOf(changed) + SimFile.bytesOf(files);
     }
 
     boolean dropBase() {
         if (isWarm()) {
-            addStored(changed);
-            files.clear();
+            unstored.addAll(files);
         }
         return isWarm();
     }
 
-    @Override
-    public long missingBytes() {
-        return bytes(missing) + missing.size();
+    /// Counts on those of its files that a checkpoint has too, and returns the others that the checkpoint has.
+    List<SimFile> rebase(List<SimFile> named) {
+        requireOpen();
+        Map<SimFile, SimFile> byOriginal = new HashMap<>();
+        named.forEach(file -> byOriginal.put(file.original, file));
+        files.replaceAll(file -> byOriginal.getOrDefault(file.original, file));
+        named.forEach(unstored::remove);
+        return named.stream().filter(file -> !files.contains(file)).toList();
     }
 
-    private static long bytes(List<SimFile> files) {
-        long total = 0;
-        for (SimFile file : files) {
-            total += file.bytes;
-        }
-        return total;
+    @Override
+    public long missingBytes() {
+        return SimFile.bytesOf(missing) + missing.size();
     }
 
     @Override

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Set;
 
 /// The files of a [SimStore] that a worker has copies of.
-final class SimDrive implements Drive {
+public final class SimDrive implements Drive {
     final Set<SimFile> files = new HashSet<>();
     private final SimStore store;
     private final Network network;
@@ -20,6 +20,8 @@ final class SimDrive implements Drive {
     private Set<SimFile> backup = Set.of();
     private boolean full;
     private boolean slow;
+    private long uploadedBytes;
+    private long downloadedBytes;
 
     SimDrive(SimStore store, Network network, Dice dice, StateHabits habits) {
         this.store = store;
@@ -55,6 +57,24 @@ final class SimDrive implements Drive {
         backup = new HashSet<>(files);
         files.clear();
         files.addAll(old);
+    }
+
+    void onUploaded(List<SimFile> written) {
+        uploadedBytes += SimFile.bytesOf(written);
+    }
+
+    void onDownloaded(SimFile file) {
+        files.add(file.original);
+        downloadedBytes += file.bytes;
+    }
+
+    /// By all of its worker's checkpoints so far.
+    public long uploadedBytes() {
+        return uploadedBytes;
+    }
+
+    public long downloadedBytes() {
+        return downloadedBytes;
     }
 
     boolean isFull() {

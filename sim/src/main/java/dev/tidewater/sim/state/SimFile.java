@@ -2,6 +2,7 @@ package dev.tidewater.sim.state;
 
 import dev.tidewater.core.state.CheckpointId;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 
 /// An immutable file of one bin's cells. Real files pack several bins, which can only make them last longer.
@@ -13,6 +14,9 @@ final class SimFile {
     final Map<ByteBuffer, byte[]> cells;
     final long bytes;
 
+    /// The first file that had these cells. A disk knows all files that were stored again by that one.
+    final SimFile original;
+
     /// Whether the store's copy fails its checksum.
     boolean corrupt;
 
@@ -23,11 +27,28 @@ final class SimFile {
         this.writtenFor = writtenFor;
         this.cells = cells;
         this.bytes = bytesOf(cells);
+        this.original = this;
+    }
+
+    /// The same cells, stored again.
+    SimFile(CheckpointId writtenFor, SimFile stored) {
+        this.writtenFor = writtenFor;
+        this.cells = stored.cells;
+        this.bytes = stored.bytes;
+        this.original = stored.original;
     }
 
     @SuppressWarnings("ReferenceEquality") // An empty value is a value.
     static boolean isRemoved(byte[] value) {
         return value == REMOVED;
+    }
+
+    static long bytesOf(List<SimFile> files) {
+        long total = 0;
+        for (SimFile file : files) {
+            total += file.bytes;
+        }
+        return total;
     }
 
     static long bytesOf(Map<ByteBuffer, byte[]> cells) {

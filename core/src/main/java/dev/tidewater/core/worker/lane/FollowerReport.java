@@ -8,6 +8,7 @@ import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.worker.checkpoint.StandbyRenewal;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.cursor.Cursor;
 import dev.tidewater.core.worker.cursor.Cursors;
@@ -22,26 +23,38 @@ final class FollowerReport {
     private final LaneId lane;
     private final LaneLedger ledger;
     private final Cursors cursors;
+    private final StandbyRenewal renewal;
     /// Only a new pin, checkpoint or copy can make a bin outdated.
     private final BitSet unsurveyed;
 
     private long missingBytes;
     private BinSet outdated = BinSet.EMPTY;
 
-    FollowerReport(WriterContext context, LaneId lane, LaneLedger ledger, Cursors cursors, BinChanges changes) {
+    FollowerReport(
+            WriterContext context,
+            LaneId lane,
+            LaneLedger ledger,
+            Cursors cursors,
+            StandbyRenewal renewal,
+            BinChanges changes) {
         this.unsurveyed = changes.watch(BinChanges.Kind.HOLDING, BinChanges.Kind.LEDGER);
         this.context = context;
         this.lane = lane;
         this.ledger = ledger;
         this.cursors = cursors;
+        this.renewal = renewal;
     }
 
     /// Finds what takes a look at each bin.
     void survey() {
-        missingBytes = cursors.all().stream().mapToLong(Cursor::missingBytes).sum();
+        missingBytes = cursors.all().stream().mapToLong(Cursor::missingBytes).sum() + renewal.missingBytes();
         outdated.stream().forEach(unsurveyed::set);
         outdated = BinSet.EMPTY;
+        BinSet due = renewal.due();
         for (Cursor cursor : cursors.all()) {
+            if (cursor.isStandby() && !due.isEmpty()) {
+                outdated = outdated.union(cursor.unassigned().intersect(due));
+            }
             if (!cursor.isKeepingUp()) {
                 BinSet bins = cursor.unassigned().intersect(BinSet.copyOf(unsurveyed));
                 outdated = outdated.union(startedTooEarly(cursor, bins)).union(overtaken(cursor, bins));

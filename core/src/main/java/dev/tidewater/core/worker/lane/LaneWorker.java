@@ -30,6 +30,7 @@ import dev.tidewater.core.worker.checkpoint.Exports;
 import dev.tidewater.core.worker.checkpoint.Marker;
 import dev.tidewater.core.worker.checkpoint.Repinner;
 import dev.tidewater.core.worker.checkpoint.Saver;
+import dev.tidewater.core.worker.checkpoint.StandbyRenewal;
 import dev.tidewater.core.worker.combine.Combiner;
 import dev.tidewater.core.worker.context.ControlAppender;
 import dev.tidewater.core.worker.context.WriterContext;
@@ -85,6 +86,7 @@ public final class LaneWorker implements AutoCloseable {
     private final Saver saver;
     private final Exports exports;
     private final Marker marker;
+    private final StandbyRenewal renewal;
     private final Repinner repinner;
     private final FollowerReport followerReport;
     private final LaneHoldings holdings;
@@ -131,8 +133,9 @@ public final class LaneWorker implements AutoCloseable {
         this.exports = new Exports(context, id, ledger, cursors, exporter);
         this.combiner = new Combiner(context, id, ledger, runner, cursors, holdings.all(), outlet);
         outlet.intercept(combiner);
-        this.repinner = new Repinner(context, ledger, cursors, controls);
-        this.followerReport = new FollowerReport(context, id, ledger, cursors, holdings.changes);
+        this.renewal = new StandbyRenewal(context, id, ledger);
+        this.repinner = new Repinner(context, id, ledger, cursors, controls, renewal);
+        this.followerReport = new FollowerReport(context, id, ledger, cursors, renewal, holdings.changes);
         this.bridge = stage.kind() == Stage.Kind.BRIDGE
                         && BridgeShare.of(context.layout(), id).hasFerry()
                 ? new Bridge(context, id, ledger, outlet, controls, bridgeLimit)
@@ -358,6 +361,7 @@ public final class LaneWorker implements AutoCloseable {
         }
         if (thoroughly) {
             dropOldVersions();
+            renewal.advance();
         }
         if (thoroughly && isFollowing()) {
             followerReport.survey();
@@ -516,6 +520,7 @@ public final class LaneWorker implements AutoCloseable {
     public void pause() {
         isInformed = false;
         ledgerReader.pause();
+        renewal.advance();
     }
 
     /// Ends its output for good, in place of [#doWork]. Returns whether there is nothing left to record.
@@ -558,6 +563,7 @@ public final class LaneWorker implements AutoCloseable {
         holdings.close();
         doubted.close();
         loader.close();
+        renewal.close();
         tenures.close();
         rejecter.close();
         exports.close();
