@@ -58,6 +58,13 @@
 
   <build>
     <plugins>
+      <!-- Many of these run side by side, and no pause matters to them. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <argLine>-Xmx4g -XX:+UseParallelGC -XX:ParallelGCThreads=2</argLine>
+        </configuration>
+      </plugin>
       <!-- For the scripts beside this file. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
