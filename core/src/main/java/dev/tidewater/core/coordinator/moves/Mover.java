@@ -353,8 +353,9 @@ public final class Mover {
 
     /// A worker's rate is shared by those of its threads that are copying.
     public long writerBytesPerSecond(Member member) {
+        int moving = copying.getOrDefault(member.worker(), Set.of()).size();
         return workerBytesPerSecond(member.worker())
-                / Math.max(1, copying.getOrDefault(member.worker(), Set.of()).size());
+                / Math.max(1, Math.max(moving, budget.fetchingThreads(member.worker())));
     }
 
     /// The steps that have not ended, oldest plan first.

@@ -38,6 +38,7 @@ public final class Followers {
     private final int standbys;
     private final Roster roster;
     private final Loads loads;
+    private final MoveBudget budget;
     private final StoreHealth store;
     private final Clock clock;
     private final StandbyRoom room;
@@ -56,6 +57,7 @@ public final class Followers {
         this.standbys = standbys;
         this.roster = roster;
         this.loads = loads;
+        this.budget = budget;
         this.store = store;
         this.clock = clock;
         this.room = new StandbyRoom(roster, loads);
@@ -65,6 +67,9 @@ public final class Followers {
     /// To be called once a second.
     public void reviewRoom() {
         room.review();
+        roster.responsive().stream()
+                .filter(member -> member.heartbeat().followed().stream().anyMatch(lane -> lane.missingBytes() > 0))
+                .forEach(member -> budget.countFetching(member.slot()));
     }
 
     public void onSweep() {

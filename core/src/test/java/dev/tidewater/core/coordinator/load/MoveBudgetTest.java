@@ -33,6 +33,21 @@ class MoveBudgetTest {
     }
 
     @Test
+    void standbysShareTheClustersLimit() {
+        seconds(10, false, 10, 10, 10);
+        seconds(4, true, 10, 10, 10);
+        for (int worker = 0; worker < 256; worker++) {
+            budget.countFetching(new Slot("w" + worker, 0));
+            budget.countFetching(new Slot("w" + worker, 1));
+        }
+        assertThat(budget.bytesPerSecond("a", 0)).isEqualTo(PaceLimits.DEFAULT.clusterBytesPerSecond() / 256);
+        assertThat(budget.fetchingThreads("w0")).isEqualTo(2);
+
+        seconds(1, false, 10, 10, 10);
+        assertThat(budget.bytesPerSecond("a", 0)).isEqualTo(LIMIT);
+    }
+
+    @Test
     void oneSlowWorkerSlowsOnlyItsOwnCopiesAndHandoffs() {
         seconds(10, false, 10, 10, 10);
         seconds(4, true, 100, 10, 10);
@@ -82,7 +97,7 @@ class MoveBudgetTest {
     @Test
     void harmThatIsReportedAfterAShortMoveSlowsTheNextForAWhile() {
         seconds(10, false, 10, 10, 10);
-        budget.payForStandbys("a");
+        budget.payForStandbys(new Slot("a", 0));
         seconds(1, false, 10, 10, 10);
         seconds(1, false, 100, 100, 100);
         seconds(3, false, 10, 10, 10);
