@@ -132,7 +132,7 @@ final class Anatomies {
     }
 
     /// The nearest class of the JDK that it extends, or is.
-    private static Class<?> baseOf(Class<?> type) {
+    static Class<?> baseOf(Class<?> type) {
         return isOfJdk(type) ? type : baseOf(requireNonNull(type.getSuperclass()));
     }
 

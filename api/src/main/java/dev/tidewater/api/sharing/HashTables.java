@@ -1,61 +1,98 @@
 package dev.tidewater.api.sharing;
 
+import dev.tidewater.api.fields.Instances;
+import dev.tidewater.api.graph.Rules;
 import java.io.ByteArrayOutputStream;
+import java.io.Externalizable;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Constructor;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Hashtable;
 import java.util.Spliterator;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/// The order of a `HashMap` or `HashSet` follows from its capacity, which a clone does not keep. The JDK tells that
-/// only to serialization.
+/// The order of a hash table follows from its capacity, which a clone does not keep. The JDK tells that only to
+/// serialization.
 final class HashTables extends ObjectOutputStream {
     /// What a concurrent map that has no table yet gets by default.
     private static final int FIRST_SLOTS = 16;
 
+    private static final ClassValue<Constructor<?>> CONSTRUCTORS = new ClassValue<>() {
+        @Override
+        protected Constructor<?> computeValue(Class<?> type) {
+            return Instances.blankConstructorOf(type, Anatomies.baseOf(type), int.class, float.class);
+        }
+    };
+
+    /// Ends the writing before a subclass's code has its turn.
+    private static final class Enough extends RuntimeException {
+        Enough() {
+            super(null, null, false, false);
+        }
+    }
+
     private final ByteArrayOutputStream written;
-    private boolean hasBegun;
+    private final Object table;
     private int capacity = -1;
     private float loadFactor;
 
-    private HashTables(ByteArrayOutputStream written) throws IOException {
+    private HashTables(ByteArrayOutputStream written, Object table) throws IOException {
         super(written);
         this.written = written;
+        this.table = table;
         enableReplaceObject(true);
     }
 
     /// Makes empty ones with the capacity and load factor that this has now. Null for any other class.
-    static @Nullable Supplier<Object> blanksLike(Object object) {
-        boolean isMap = object.getClass() == HashMap.class;
-        if (!isMap && object.getClass() != HashSet.class) {
-            return null;
+    ///
+    /// The sixth rules added concurrent maps and their sets, and the seventh `Hashtable` and the subclasses. Those
+    /// also refuse to copy a `WeakHashMap`, which tells nothing of its table.
+    static @Nullable Supplier<Object> blanksLike(Object object, int rules) {
+        if (rules >= Rules.SIXTH) {
+            if (object instanceof ConcurrentHashMap.KeySetView<?, ?> set && set.getMappedValue() != null) {
+                int entries = entriesFilling(set.spliterator());
+                return () -> ConcurrentHashMap.newKeySet(entries);
+            }
+            if (object instanceof ConcurrentHashMap<?, ?> map && map.getClass() == ConcurrentHashMap.class) {
+                int entries = entriesFilling(map.keySet().spliterator());
+                return () -> new ConcurrentHashMap<>(entries);
+            }
         }
-        try (HashTables form = new HashTables(new ByteArrayOutputStream())) {
-            form.writeObject(object);
-            int capacity = form.capacity;
-            float loadFactor = form.loadFactor;
-            return () -> isMap ? new HashMap<>(capacity, loadFactor) : new HashSet<>(capacity, loadFactor);
+        if (rules >= Rules.SEVENTH && object instanceof WeakHashMap) {
+            return () -> {
+                throw new IllegalArgumentException("a copy of a WeakHashMap would iterate in another order");
+            };
+        }
+        Class<?> type = object.getClass();
+        Class<?> base = Anatomies.baseOf(type);
+        boolean isKnown = rules >= Rules.SEVENTH
+                ? base == HashMap.class || base == HashSet.class || base == Hashtable.class
+                : type == HashMap.class || type == HashSet.class;
+        return isKnown && !(object instanceof Externalizable) ? blanksBySerialForm(object) : null;
+    }
+
+    /// Null if a subclass has something else written in its place.
+    private static @Nullable Supplier<Object> blanksBySerialForm(Object object) {
+        try (HashTables form = new HashTables(new ByteArrayOutputStream(), object)) {
+            try {
+                form.writeObject(object);
+                return null;
+            } catch (Enough _) {
+                Constructor<?> constructor = CONSTRUCTORS.get(object.getClass());
+                int capacity = form.capacity;
+                float loadFactor = form.loadFactor;
+                return () -> Instances.make(constructor, capacity, loadFactor);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-    }
-
-    /// The same for concurrent maps and their sets too, which the sixth rules added.
-    static @Nullable Supplier<Object> exactBlanksLike(Object object) {
-        if (object instanceof ConcurrentHashMap.KeySetView<?, ?> set && set.getMappedValue() != null) {
-            int entries = entriesFilling(set.spliterator());
-            return () -> ConcurrentHashMap.newKeySet(entries);
-        }
-        if (object instanceof ConcurrentHashMap<?, ?> map && map.getClass() == ConcurrentHashMap.class) {
-            int entries = entriesFilling(map.keySet().spliterator());
-            return () -> new ConcurrentHashMap<>(entries);
-        }
-        return blanksLike(object);
     }
 
     /// For how many entries a concurrent map gets a table like that of these keys. Each split halves that table.
@@ -69,20 +106,20 @@ final class HashTables extends ObjectOutputStream {
 
     /// Leaves the contents out.
     @Override
+    @SuppressWarnings("ReferenceEquality")
     protected @Nullable Object replaceObject(Object next) {
-        Object kept = hasBegun ? null : next;
-        hasBegun = true;
-        return kept;
+        return next == table ? next : null;
     }
 
     /// The capacity comes first. A map has just written its two fields, the load factor and a threshold.
     @Override
     public void writeInt(int value) throws IOException {
-        if (capacity < 0) {
-            capacity = value;
-            flush();
-            loadFactor = ByteBuffer.wrap(written.toByteArray()).getFloat(written.size() - Float.BYTES - Integer.BYTES);
+        if (capacity >= 0) {
+            throw new Enough();
         }
+        capacity = value;
+        flush();
+        loadFactor = ByteBuffer.wrap(written.toByteArray()).getFloat(written.size() - Float.BYTES - Integer.BYTES);
     }
 
     /// A set writes its load factor after the capacity.

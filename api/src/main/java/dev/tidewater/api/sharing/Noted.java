@@ -1,5 +1,6 @@
 package dev.tidewater.api.sharing;
 
+import dev.tidewater.api.graph.Rules;
 import java.util.function.Supplier;
 import org.apache.avro.util.Utf8;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +26,18 @@ final class Noted {
     }
 
     /// Notes what else decides how it behaves, and takes too long to find out for every event.
-    void noteCapacity(boolean isExact) {
-        blanks = isExact ? HashTables.exactBlanksLike(object) : HashTables.blanksLike(object);
+    void noteCapacity(int rules) {
+        Object table = object;
+        while (rules >= Rules.SEVENTH && Views.isWrapper(table)) {
+            table = Views.wrappedBy(table);
+        }
+        blanks = HashTables.blanksLike(table, rules);
+    }
+
+    /// For the table that it is or wraps. Earlier rules take the capacity that readers have left it with.
+    @Nullable
+    Supplier<Object> blanksFor(Object table, int rules) {
+        return rules >= Rules.SEVENTH && blanks != null ? blanks : HashTables.blanksLike(table, rules);
     }
 
     @Nullable

@@ -6,6 +6,7 @@ import dev.tidewater.api.graph.Rules;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Hashtable;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,10 +35,14 @@ final class SharedValue<T> implements Handout<T> {
             }
         }
 
-        Object finish(Map<Object, Object> made) throws ReflectiveOperationException {
+        Object finish(Map<Object, Object> made, int rules) throws ReflectiveOperationException {
             // One with no shell has been made meanwhile if its parts lead back to it.
             if (shell != null) {
                 noted.anatomy.finish(shell.inner(), parts);
+                // It puts a key before those that it collides with, so a second filling undoes the first's reversal.
+                if (rules >= Rules.SEVENTH && Anatomies.baseOf(shell.inner().getClass()) == Hashtable.class) {
+                    noted.anatomy.finish(shell.inner(), noted.anatomy.partsOf(shell.inner()));
+                }
             } else if (!made.containsKey(noted.object)) {
                 made.put(noted.object, noted.anatomy.finish(noted.object, parts));
             }
@@ -62,7 +67,10 @@ final class SharedValue<T> implements Handout<T> {
     /// And reading an Avro text counted as changing it.
     private final boolean isExact;
 
+    private final int rules;
+
     private SharedValue(T value, List<Noted> watched, @Nullable List<Noted> surveyed, int rules) {
+        this.rules = rules;
         this.keepsViews = rules >= Rules.FIFTH;
         this.isExact = rules >= Rules.SIXTH;
         this.value = value;
@@ -79,7 +87,7 @@ final class SharedValue<T> implements Handout<T> {
             return new SharedValue<>(value, snapshot, null, rules);
         }
         List<Noted> all = new Survey(value, List.of(), Natures::of).whole();
-        all.forEach(noted -> noted.noteCapacity(rules >= Rules.SIXTH));
+        all.forEach(noted -> noted.noteCapacity(rules));
         return new SharedValue<>(value, all, all, rules);
     }
 
@@ -205,14 +213,14 @@ final class SharedValue<T> implements Handout<T> {
                     path.push(begin(noted, stale, made));
                 }
             } else {
-                Object finished = path.pop().finish(made);
+                Object finished = path.pop().finish(made, rules);
                 if (top.noted.anatomy instanceof Contents && !(finished instanceof List)) {
                     containers.add(top);
                 }
                 if (path.isEmpty()) {
                     // Within a circle, an element may have been hashed or compared before it was whole.
                     for (Remaking container : isExact && mayHaveCircle ? containers : List.<Remaking>of()) {
-                        container.finish(made);
+                        container.finish(made, rules);
                     }
                     return finished;
                 }
@@ -222,7 +230,7 @@ final class SharedValue<T> implements Handout<T> {
 
     private Remaking begin(Noted noted, Map<Object, Noted> stale, Map<Object, Object> made)
             throws ReflectiveOperationException {
-        Shell shell = isExact ? Shell.exact(noted) : Shell.bare(noted);
+        Shell shell = isExact ? Shell.exact(noted, rules) : Shell.bare(noted);
         if (isExact && shell != null && noted.anatomy instanceof Contents) {
             Comparators.refuseToSeparate(shell.inner(), stale.keySet());
         }

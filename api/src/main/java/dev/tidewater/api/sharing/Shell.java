@@ -24,30 +24,31 @@ record Shell(Object inner, Object outer) {
     }
 
     /// The same, but a wrapper's has the comparator, order or bound of what that wraps, and refuses the same changes.
-    static @Nullable Shell exact(Noted noted) throws ReflectiveOperationException {
+    static @Nullable Shell exact(Noted noted, int rules) throws ReflectiveOperationException {
         return noted.anatomy instanceof Contents && !(noted.object instanceof Cloneable)
-                ? like(noted.object, noted.anatomy)
+                ? like(noted.object, noted, rules)
                 : bare(noted);
     }
 
-    private static Shell like(Object container, Anatomy contents) throws ReflectiveOperationException {
+    private static Shell like(Object container, Noted noted, int rules) throws ReflectiveOperationException {
+        Anatomy contents = noted.anatomy;
         String type = container.getClass().getName();
         if (Views.isWrapper(container)) {
             Object wrapped = Views.wrappedBy(container);
             // An immutable collection or an `EnumSet` shows only a proxy, and has no comparator.
             Shell within = wrapped instanceof Collection || wrapped instanceof Map
-                    ? like(wrapped, contents)
+                    ? like(wrapped, noted, rules)
                     : plain(contents.shellFor(container));
             return new Shell(within.inner, wrappedAs(container, within.outer));
         }
         if (type.startsWith("java.util.Collections$") && type.endsWith("SetFromMap")) {
-            return plain(setFrom(container, like(Views.wrappedBy(container), contents).outer));
+            return plain(setFrom(container, like(Views.wrappedBy(container), noted, rules).outer));
         }
         OwnFields fields = OwnFields.of(container.getClass());
         if (type.equals("java.util.Collections$AsLIFOQueue") || fields == null || !fields.areFinal()) {
             throw new InstantiationException(type);
         }
-        var blanks = HashTables.exactBlanksLike(container);
+        var blanks = noted.blanksFor(container, rules);
         Shell empty = plain(blanks == null ? contents.shellFor(container) : blanks.get());
         return type.startsWith("java.util.ImmutableCollections$")
                 ? new Shell(empty.inner, shielded(empty.inner))

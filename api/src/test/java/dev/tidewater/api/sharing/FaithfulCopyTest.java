@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.graph.Rules;
-import dev.tidewater.testing.KnownBug;
 import java.nio.ByteBuffer;
 import java.time.DayOfWeek;
 import java.util.ArrayDeque;
@@ -27,8 +26,10 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 /// A copy behaves as the original would have, or is refused.
@@ -209,14 +210,52 @@ class FaithfulCopyTest {
         }
     }
 
-    @Test
-    @KnownBug(id = "copies-1", failsWith = "the copy's order")
-    @SuppressWarnings("JdkObsolete") // Users' classes have them.
-    void andAHashtableWhoseKeysCollide() {
-        Map<Integer, Integer> original = new Hashtable<>(11);
-        original.put(1, 0);
-        original.put(12, 0);
+    private static final class Tally extends HashMap<Integer, Integer> {
+        private final String unit = "kg";
 
-        assertThat(whole(original).copy().keySet()).as("the copy's order").containsExactlyElementsOf(original.keySet());
+        Tally(int capacity) {
+            super(capacity);
+        }
+
+        @Override
+        public String toString() {
+            return super.toString() + unit;
+        }
+    }
+
+    @Test
+    @SuppressWarnings("JdkObsolete") // Users' classes have them.
+    void andAHashtableOrASubclassWhoseKeysCollide() {
+        List<IntFunction<Map<Integer, Integer>>> kinds =
+                List.of(Hashtable::new, Tally::new, size -> Collections.synchronizedMap(new Hashtable<>(size)));
+        for (var kind : kinds) {
+            for (int capacity = 1; capacity < 200; capacity += 3) {
+                int size = capacity;
+                AtomicReference<String> seen = new AtomicReference<>();
+
+                Trials.run(
+                        () -> {
+                            var shared = whole(filled(kind.apply(size), 20));
+                            filled(shared.next(), 21);
+                            seen.set(shared.next().toString());
+                        },
+                        () -> true);
+
+                assertThat(seen).hasValue(filled(kind.apply(size), 20).toString());
+            }
+        }
+    }
+
+    private static Map<Integer, Integer> filled(Map<Integer, Integer> map, int count) {
+        new Random(1).ints(count, 0, 5000).forEach(key -> map.put(key, key));
+        return map;
+    }
+
+    @Test
+    void aWeakMapIsRefused() {
+        Map<String, Integer> weak = new WeakHashMap<>(Map.of("tea", 0));
+
+        assertThatIllegalArgumentException().isThrownBy(whole(weak)::copy).withMessageContaining("change a copy");
+        assertThat(SharedValue.whole(weak, Rules.SIXTH).copy()).as("a replay").isEqualTo(weak);
     }
 }
