@@ -28,10 +28,14 @@ import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.JobCodecs;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
+import java.sql.Timestamp;
 import java.util.ArrayList;
+import java.util.Calendar;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /// An upgrade is refused if keys, state, timers or values on their way would come to mean something else.
@@ -123,6 +127,35 @@ class UpgradeMeaningTest {
                 new Renamed("1", null))) {
             sameBytesOrRefused(new Route("1", null), next);
         }
+    }
+
+    record Dated(Date day, List<Timestamp> visits, Calendar since) {}
+
+    record InMilliseconds(
+            @JsonFormat(shape = JsonFormat.Shape.NUMBER) Date day,
+            @JsonFormat(shape = JsonFormat.Shape.NUMBER) List<Timestamp> visits,
+            @JsonFormat(shape = JsonFormat.Shape.NUMBER) Calendar since) {}
+
+    record AsText(
+            @JsonFormat(shape = JsonFormat.Shape.STRING) Date day, List<Timestamp> visits, Calendar since) {}
+
+    record Named(Kind kind) {}
+
+    /// A source's reject asks for that, if a key has a date before 2001.
+    @Test
+    @SuppressWarnings("JavaUtilDate") // Users' classes have them.
+    void aKeysDatesMayBeDeclaredAsTheMillisecondsThatTheyAre() {
+        Date day = new Date(641_520_000_000L);
+        List<Timestamp> visits = List.of(new Timestamp(day.getTime()));
+        Calendar since = new Calendar.Builder().setInstant(day).build();
+        Function<Class<?>, Graph> reading =
+                key -> graph(flow -> flow.source("in", Codecs.json(key), TEXT).sink("out", TEXT));
+
+        assertThat(obstacles(reading.apply(Dated.class), reading.apply(InMilliseconds.class)))
+                .isEmpty();
+        sameBytesOrRefused(new Dated(day, visits, since), new InMilliseconds(day, visits, since));
+        sameBytesOrRefused(new Dated(day, visits, since), new AsText(day, visits, since));
+        sameBytesOrRefused(new Named(Kind.SALE), new Numbered(Kind.SALE));
     }
 
     record Numbered(

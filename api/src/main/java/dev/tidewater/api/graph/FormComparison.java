@@ -1,5 +1,7 @@
 package dev.tidewater.api.graph;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.api.Form;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +23,11 @@ final class FormComparison {
         EXCHANGE,
         EXCHANGE_KEY
     }
+
+    /// A key's dates are written as milliseconds anyway, so it may gain this. A source needs it to read early ones.
+    private static final String IN_MILLISECONDS = "@JsonFormat{shape=NUMBER}";
+
+    private static final Set<String> DATES = Set.of("Date", "Timestamp", "Calendar", "GregorianCalendar");
 
     private final String what;
     private final Place place;
@@ -57,6 +64,10 @@ final class FormComparison {
     private void compare(String path, Form oldUse, Form nextUse, boolean mayGrow) {
         Form old = spelledOut(oldUse, oldTypes);
         Form next = spelledOut(nextUse, nextTypes);
+        if (next.kind().equals(IN_MILLISECONDS) && holdsDates(old)) {
+            compare(path, old, requireNonNull(next.parts().get("")).form(), mayGrow);
+            return;
+        }
         if (!old.kind().equals(next.kind())) {
             obstacles.add(what + " changed from " + old + " to " + next + (path.isEmpty() ? "" : " at " + path));
             return;
@@ -100,6 +111,13 @@ final class FormComparison {
                 }
             }
         });
+    }
+
+    private static boolean holdsDates(Form form) {
+        Form.Part element = form.parts().get("");
+        return element == null
+                ? DATES.contains(form.kind())
+                : !form.kind().startsWith("@") && holdsDates(element.form());
     }
 
     private void checkAddition(String at, Form.Addition addition, boolean mayGrow) {
