@@ -100,6 +100,10 @@ public final class Main {
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setUsageHelpWidth(110)
+                .setExecutionStrategy(parsed -> {
+                    PastedQuotes.refuse(parsed);
+                    return new CommandLine.RunLast().execute(parsed);
+                })
                 .setParameterExceptionHandler((error, _) -> misuse(error))
                 .setExecutionExceptionHandler((error, command, _) -> failure(error, command));
     }

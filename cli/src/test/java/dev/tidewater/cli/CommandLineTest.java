@@ -50,6 +50,10 @@ class CommandLineTest {
             worker --config D --name a --set kafka.ssl.key.password=x | every user of the machine
             up --dir D --set kafka.ssl.key.password=x | every user of the machine
             status --dir D --set kafka.sasl.jaas.config=x | every user of the machine
+            status --dir “/srv/fleet”           | “/srv/fleet” has a curly quote
+            status --dir D --set store=„/srv“   | store=„/srv“ has a curly quote
+            up --dir D --lanes 0 --param=a=‘b’  | has a curly quote
+            up --dir D --lanes 0 --param a=b’s  | lanes
             load --rate 0                       | See `tidewater load --help`
             load report absent.hlog             | There is no file absent.hlog
             plan                                | Commands:
