@@ -34,7 +34,6 @@ import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Scheduler;
-import dev.tidewater.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -297,7 +296,6 @@ class KeyedTablesTest {
     }
 
     @Test
-    @KnownBug(id = "inflow-4", failsWith = "[\"first\", \"second\"]")
     void andOneWhoseOnlyPassOverItsHistoryOutlastsATombstone() {
         World world = withDeletionHeldInHistory();
         world.brokers().cleanups.put("rows", new Cleanup(true, 60_000));
@@ -310,6 +308,22 @@ class KeyedTablesTest {
 
         assertThat(output(world)).containsExactly("first");
         assertThat(requireNonNull(cluster.leader()).gaps().accept("rows")).hasSize(1);
+        world.scheduler().runFor(10 * SECOND);
+        assertThat(output(world)).containsExactly("first", "second");
+        cluster.nodes().forEach(Node::kill);
+    }
+
+    @Test
+    void aQuickerPassNeedsNoConsent() {
+        World world = withDeletionHeldInHistory();
+        world.brokers().cleanups.put("rows", new Cleanup(true, 60_000));
+        SimPartition rows = topic(world, "rows");
+        Cleaner.compactSink(rows, rows.end());
+        rows.release();
+        Cluster cluster = new Cluster(world);
+        world.scheduler().runFor(30 * SECOND);
+
+        assertThat(output(world)).containsExactly("second");
         cluster.nodes().forEach(Node::kill);
     }
 

@@ -33,6 +33,7 @@ final class GapWatch {
     private boolean mindsDeletions;
     private long levelMs;
     private long presentMs;
+    private long firstTurnMs;
     private @Nullable LevelCheck check;
 
     /// @param startMs the time of the savepoint that the job began with, or 0
@@ -53,11 +54,15 @@ final class GapWatch {
     OutsideReader.Guide guide(int partition, long excusedTo, boolean hasBegun) {
         long readTo = recorded.readTo().getOrDefault(partition, 0L);
         long historyEnd = Math.max(excusedTo, readTo);
-        long tombstonesFrom = hasBegun ? readTo : historyEnd;
         return new OutsideReader.Guide() {
+            // A first pass misses no deletion of a row that it has read, unless it outlasts that tombstone.
+            private long tombstonesFrom() {
+                return hasBegun || presentMs - firstTurnMs >= firstPassMs() ? readTo : historyEnd;
+            }
+
             @Override
             public boolean passes(Gap gap) {
-                if (!GapWatch.this.passes(gap, gap.kind() == Gap.Kind.COMPACTED ? tombstonesFrom : historyEnd)) {
+                if (!GapWatch.this.passes(gap, gap.kind() == Gap.Kind.COMPACTED ? tombstonesFrom() : historyEnd)) {
                     return false;
                 }
                 if (gap.kind() == Gap.Kind.DELETED) {
@@ -68,7 +73,7 @@ final class GapWatch {
 
             @Override
             public long mindsTombstonesFrom() {
-                return mindsDeletions ? tombstonesFrom : Long.MAX_VALUE;
+                return mindsDeletions ? tombstonesFrom() : Long.MAX_VALUE;
             }
 
             @Override
@@ -76,6 +81,11 @@ final class GapWatch {
                 return presentMs - levelMs < tombstones.leastMs(cleanup);
             }
         };
+    }
+
+    /// A job that may not read the topic's settings goes by Kafka's default, or every first load would wait.
+    private long firstPassMs() {
+        return tombstones.knownMs() > 0 ? tombstones.knownMs() : Cleanup.COMPACTED.tombstoneMs();
     }
 
     /// Whether a table may go on without the change at an offset.
@@ -113,6 +123,7 @@ final class GapWatch {
 
     void beginTurn(long nowMs, Merge merge) {
         presentMs = nowMs;
+        firstTurnMs = firstTurnMs == 0 ? nowMs : firstTurnMs;
         handedOnTo = merge::positionIn;
         if (isWaiting()) {
             open.removeIf(this::isBehind);
