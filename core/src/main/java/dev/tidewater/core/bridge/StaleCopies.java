@@ -14,7 +14,6 @@ import dev.tidewater.core.model.Reuse;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -39,6 +38,10 @@ final class StaleCopies implements AutoCloseable {
     private static final int STRETCH_BYTES = 4 << 20;
     private static final int RECORD_OVERHEAD_BYTES = 200;
     private static final int HELD_STRETCHES = 4;
+
+    /// A reader spends most of its time waiting for a fetch, and holds a fetch's records.
+    private static final int READINGS_AT_ONCE = 8;
+
     private static final byte[] ORIGIN_HEADER = Origin.HEADER.getBytes(UTF_8);
     private static final Offsets NO_OFFSETS = new Offsets(Long.MAX_VALUE, 0);
 
@@ -68,20 +71,76 @@ final class StaleCopies implements AutoCloseable {
         }
     }
 
-    private record Reading(
-            int lane, Offsets offsets, BiConsumer<LogRecord, Origin> visitor, CompletableFuture<Boolean> done) {}
+    private final class Reading {
+        final CompletableFuture<Boolean> done = new CompletableFuture<>();
+        private final int lane;
+        private final Offsets offsets;
+        private final BiConsumer<LogRecord, Origin> visitor;
+        private @Nullable LogReader reader;
+
+        Reading(int lane, Offsets offsets, BiConsumer<LogRecord, Origin> visitor) {
+            this.lane = lane;
+            this.offsets = offsets;
+            this.visitor = visitor;
+        }
+
+        /// Returns whether it got any further.
+        boolean step() {
+            LogReader records = reader != null ? reader : open(offsets.from());
+            LogRecord record;
+            try {
+                record = records.peek();
+            } catch (TrimmedException e) {
+                var _ = open(e.start());
+                return true;
+            }
+            if ((record == null ? records.position() : record.offset()) >= offsets.to()) {
+                close();
+                return done.complete(true);
+            }
+            if (record == null) {
+                return false;
+            }
+            Slice header = record.header(ORIGIN_HEADER);
+            Origin origin = header == null
+                    ? null
+                    : Origin.read(
+                            header,
+                            signer,
+                            new LaneId(home.index(), lane % home.lanes()),
+                            record.key(),
+                            record.value());
+            if (origin != null && !Rewinds.isLost(reuse, origin.lane().index(), origin.offset())) {
+                visitor.accept(record, origin);
+            }
+            records.advance();
+            return true;
+        }
+
+        private LogReader open(long offset) {
+            close();
+            reader = log.read(home.partition(lane), offset, Log.Isolation.COMMITTED);
+            return reader;
+        }
+
+        void close() {
+            if (reader != null) {
+                reader.close();
+                reader = null;
+            }
+        }
+    }
 
     private final Log log;
     private final Signer signer;
     private final Stage home;
     private final Salvage salvage;
     private final Reuse reuse;
-    private final List<Stretch> stretches = new ArrayList<>();
-    private final Queue<Reading> readings = new ArrayDeque<>();
+    private final List<List<Stretch>> stretchesByLane = new ArrayList<>();
+    private final List<Reading> readings = new ArrayList<>();
     private final SequencedMap<Stretch, CompletableFuture<List<StaleCopy>>> held = new LinkedHashMap<>();
 
     private @Nullable CompletableFuture<?> indexed;
-    private @Nullable LogReader reader;
     private long delayMs;
 
     StaleCopies(Log log, Signer signer, Stage home, Salvage salvage, Reuse reuse) {
@@ -102,75 +161,44 @@ final class StaleCopies implements AutoCloseable {
     boolean advance(int limit, long newDelayMs) {
         delayMs = newDelayMs;
         int steps = 0;
-        while (steps < limit && !readings.isEmpty() && step(readings.element())) {
-            steps++;
+        for (int at = 0; steps < limit && at < Math.min(readings.size(), READINGS_AT_ONCE); ) {
+            Reading reading = readings.get(at);
+            if (reading.step()) {
+                steps++;
+            } else {
+                at++;
+            }
+            if (reading.done.isDone()) {
+                readings.remove(reading);
+            }
         }
         return steps > 0;
     }
 
-    private boolean step(Reading reading) {
-        LogReader records =
-                reader != null ? reader : open(reading, reading.offsets().from());
-        LogRecord record;
-        try {
-            record = records.peek();
-        } catch (TrimmedException e) {
-            var _ = open(reading, e.start());
-            return true;
-        }
-        if ((record == null ? records.position() : record.offset())
-                >= reading.offsets().to()) {
-            close();
-            readings.remove().done().complete(true);
-            return true;
-        }
-        if (record == null) {
-            return false;
-        }
-        Slice header = record.header(ORIGIN_HEADER);
-        Origin origin = header == null
-                ? null
-                : Origin.read(
-                        header,
-                        signer,
-                        new LaneId(home.index(), reading.lane() % home.lanes()),
-                        record.key(),
-                        record.value());
-        if (origin != null && !Rewinds.isLost(reuse, origin.lane().index(), origin.offset())) {
-            reading.visitor().accept(record, origin);
-        }
-        records.advance();
-        return true;
-    }
-
-    private LogReader open(Reading reading, long offset) {
-        close();
-        reader = log.read(home.partition(reading.lane()), offset, Log.Isolation.COMMITTED);
-        return reader;
-    }
-
     private CompletableFuture<?> read(int lane, Offsets offsets, BiConsumer<LogRecord, Origin> visitor) {
-        Reading reading = new Reading(lane, offsets, visitor, new CompletableFuture<>());
-        readings.add(reading);
-        return reading.done();
+        readings.add(new Reading(lane, offsets, visitor));
+        return readings.getLast().done;
     }
 
     private boolean isIndexed() {
         if (indexed == null) {
             indexed =
                     CompletableFuture.allOf(IntStream.range(0, salvage.copies().size())
-                            .mapToObj(lane ->
-                                    read(lane, salvage.copies().get(lane), (copy, origin) -> index(lane, copy, origin)))
+                            .mapToObj(this::index)
                             .toArray(CompletableFuture<?>[]::new));
         }
         return indexed.isDone();
     }
 
-    private void index(int lane, LogRecord copy, Origin origin) {
-        if (stretches.isEmpty() || stretches.getLast().lane != lane || stretches.getLast().bytes >= STRETCH_BYTES) {
-            stretches.add(new Stretch(lane));
-        }
-        stretches.getLast().add(copy, origin);
+    private CompletableFuture<?> index(int lane) {
+        List<Stretch> own = new ArrayList<>();
+        stretchesByLane.add(own);
+        return read(lane, salvage.copies().get(lane), (copy, origin) -> {
+            if (own.isEmpty() || own.getLast().bytes >= STRETCH_BYTES) {
+                own.add(new Stretch(lane));
+            }
+            own.getLast().add(copy, origin);
+        });
     }
 
     private CompletableFuture<List<StaleCopy>> load(Stretch stretch) {
@@ -220,7 +248,7 @@ final class StaleCopies implements AutoCloseable {
             if (unread == null) {
                 unread = new PriorityQueue<>(Comparator.comparingLong(
                         each -> each.originalsIn(partition).from()));
-                unread.addAll(stretches);
+                stretchesByLane.forEach(unread::addAll);
             }
             while (loading.isDone()) {
                 found.headMap(from).clear();
@@ -250,12 +278,9 @@ final class StaleCopies implements AutoCloseable {
         }
     }
 
-    /// Gives up its reader.
+    /// Gives up its readers.
     @Override
     public void close() {
-        if (reader != null) {
-            reader.close();
-            reader = null;
-        }
+        readings.forEach(Reading::close);
     }
 }
