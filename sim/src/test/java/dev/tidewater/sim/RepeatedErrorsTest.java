@@ -3,7 +3,7 @@ package dev.tidewater.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.sim.cluster.Setup;
-import dev.tidewater.testing.KnownBug;
+import dev.tidewater.sim.log.SimPartition;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -19,7 +19,6 @@ class RepeatedErrorsTest {
     }
 
     @Test
-    @KnownBug(id = "errors-1", failsWith = "the keys that were answered within three seconds")
     void oneKeysErrorsHoldUpNoOtherBin() {
         try (Scene scene = new Scene(Setup.standard(1, 1), 1, RepeatedErrorsTest::failsFromTheSecondEvent)) {
             scene.pass(10);
@@ -30,6 +29,15 @@ class RepeatedErrorsTest {
             assertThat(scene.output())
                     .as("the keys that were answered within three seconds")
                     .contains("good first");
+
+            SimPartition rejects =
+                    scene.world.brokers().partitions("job.rejects").getFirst();
+            scene.await(() -> rejects.end() >= 2_999);
+            scene.send("broken", "bad");
+            scene.send("last", "late");
+            scene.pass(3);
+            assertThat(rejects.records()).hasSize(3_000);
+            assertThat(scene.output()).hasSize(22).containsOnlyOnce("bad first", "late first");
         }
     }
 }

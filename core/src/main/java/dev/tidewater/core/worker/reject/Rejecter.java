@@ -89,6 +89,7 @@ public final class Rejecter implements AutoCloseable {
     private final SentCheck sentCheck;
     private final Findings findings;
     private final Map<Suspect, Case> cases = new LinkedHashMap<>();
+    private final DecisionStreak streak = new DecisionStreak(PATIENCE_MS);
     private long lastRecordMs;
     private long proposedMs = Long.MIN_VALUE / 2;
     private long loggedMs = Long.MIN_VALUE / 2;
@@ -229,6 +230,9 @@ public final class Rejecter implements AutoCloseable {
         String obstacle = obstacle(suspect, holding, copy, ownership);
         if (obstacle == null && ownership != null && !suspect.isRetryDue()) {
             propose(suspect, open, suspect.failure().stack(), ownership.generation, nowMs);
+            if (streak.add(suspect, nowMs)) {
+                cursors.setApart(holding, other -> streak.includes(other.number));
+            }
             return true;
         }
         open.obstacle = obstacle == null ? "" : obstacle;
