@@ -20,7 +20,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -83,14 +82,6 @@ public final class SimStore implements Store {
         Shelf shelf = shelf(lane);
         Image image = shelf.manifests.getOrDefault(id, Map.of()).get(bin);
         return image != null && shelf.files.containsAll(image.files());
-    }
-
-    @Override
-    public OptionalInt extraVersion(LaneId lane, CheckpointId id, int bin) {
-        Image image = shelf(lane).manifests.getOrDefault(id, Map.of()).get(bin);
-        return image == null
-                ? OptionalInt.empty()
-                : OptionalInt.of(image.extra().get(0));
     }
 
     @Override

@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -26,11 +25,6 @@ public interface Store {
 
     /// Whether what a checkpoint needs for a bin was written and has not been deleted.
     boolean holds(LaneId lane, CheckpointId id, int bin);
-
-    /// The first byte of a bin's extra, if the store can tell it.
-    default OptionalInt extraVersion(LaneId lane, CheckpointId id, int bin) {
-        return OptionalInt.empty();
-    }
 
     /// Deletes all that [Retained] allows to be deleted, and checks the rest.
     StoreFindings sweep(LaneId lane, Retained retained, Set<String> suspects);

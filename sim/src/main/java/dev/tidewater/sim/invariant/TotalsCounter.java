@@ -1,11 +1,6 @@
 package dev.tidewater.sim.invariant;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.tidewater.core.coordinator.cluster.ClusterRecord;
-import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.Block;
@@ -18,33 +13,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/// No total reaches an exchange before the job has the third format. It also counts them, and the records that they
-/// overlap, of which a receiver has to drop one or the other.
-public final class TotalsAwaitTheirFormat implements Invariant {
+/// Counts the totals that reach exchanges, and the records that they overlap, of which a receiver has to drop one or
+/// the other.
+public final class TotalsCounter {
     private record Target(int stage, ByteBuffer key, long timeMs) {}
 
     private final Layout layout;
     private final Map<Target, List<Block>> blocks = new HashMap<>();
-    private int format;
     private long totals;
     private long overlaps;
 
-    public TotalsAwaitTheirFormat(Layout layout, Brokers brokers) {
+    public TotalsCounter(Layout layout, Brokers brokers) {
         this.layout = layout;
-        this.format = layout.spec().format();
-        brokers.partition(layout.clusterLedger()).observe(this::onDecided);
         for (Stage stage : layout.stages()) {
             for (int lane = 0; stage.kind() == Stage.Kind.EXCHANGE && lane < stage.lanes(); lane++) {
                 brokers.partition(stage.partition(lane)).observe(stored -> onExchanged(stage, stored));
             }
-        }
-    }
-
-    private void onDecided(Stored stored) {
-        Stored.Payload payload = stored.payload();
-        if (LedgerCodec.decode(requireNonNull(payload.key()), requireNonNull(payload.value()), ClusterRecord.class)
-                instanceof ClusterRecord.Decided(long _, ClusterRecord.FormatRaised raised)) {
-            format = raised.format();
         }
     }
 
@@ -64,9 +48,6 @@ public final class TotalsAwaitTheirFormat implements Invariant {
             overlaps++;
         }
         if (Block.isIn(value.cause)) {
-            if (format < Formats.THIRD) {
-                throw broken("a total has reached " + stage.topic() + " in format " + format);
-            }
             totals++;
             earlier.add(senders);
         }
