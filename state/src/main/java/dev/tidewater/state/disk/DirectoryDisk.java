@@ -39,6 +39,7 @@ public final class DirectoryDisk implements Disk {
 
     private final AtomicLong allowanceLeft;
     private final @Nullable BatchReader batches;
+    private final WriteBehind writeBehind = new WriteBehind();
 
     public DirectoryDisk(Path directory, long pageCacheBytes) throws IOException {
         this.directory = directory;
@@ -109,6 +110,7 @@ public final class DirectoryDisk implements Disk {
                 try (file) {
                     out.close();
                 }
+                writeBehind.add(path, cached.getOrDefault(name, 0L));
             }
         };
     }
@@ -165,6 +167,7 @@ public final class DirectoryDisk implements Disk {
 
     @Override
     public synchronized void close() throws IOException {
+        writeBehind.close();
         if (batches != null) {
             batches.close();
         }
