@@ -20,6 +20,8 @@ final class Arrangement {
 
     private final List<Host> hosts;
     private final int[] hostOf;
+    /// What each host's bins take of a usual writer's time.
+    private final double[] cpu;
 
     Arrangement(List<Host> hosts, List<BinLoad> bins) {
         this.hosts = hosts;
@@ -31,6 +33,8 @@ final class Arrangement {
                 .filter(host -> hosts.get(host).accepts())
                 .toArray();
         this.hostOf = bins.stream().mapToInt(BinLoad::host).toArray();
+        this.cpu = new double[hosts.size()];
+        bins.forEach(bin -> cpu[bin.host()] += bin.cpu());
     }
 
     int hostOf(int bin) {
@@ -52,7 +56,15 @@ final class Arrangement {
         return disks.fits(bins.get(bin).bytes(), hostOf[bin], to);
     }
 
+    /// The share of a host's time that its bins would take with one more. That of a host which lags is all taken.
+    double busyWith(int bin, int to) {
+        Host host = hosts.get(to);
+        return host.overloaded() ? 1 : (cpu[to] + bins.get(bin).cpu()) / host.speed();
+    }
+
     void move(int bin, int to) {
+        cpu[hostOf[bin]] -= bins.get(bin).cpu();
+        cpu[to] += bins.get(bin).cpu();
         disks.move(bins.get(bin).bytes(), hostOf[bin], to);
         scales.move(bin, hostOf[bin], to);
         readers.move(bin, hostOf[bin], to);

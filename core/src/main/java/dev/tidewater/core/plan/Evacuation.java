@@ -11,6 +11,16 @@ final class Evacuation {
     /// The least that a host takes of a drained one, or hundreds would each read its lane for one bin.
     private static final double LEAST_RUN = 0.8 * Planner.TOLERANCE;
 
+    /// A standby does nearly all of an owner's work already, so one with time to spare may go this far beyond its fair
+    /// share. That is enough for an owner's three standbys to take all of its bins, as they would if it failed.
+    private static final double MOST_STANDBY_LEVEL = 1.5;
+    /// The share of its time that its own bins may then take. It needs as much again for those that it stands by for.
+    private static final double MOST_STANDBY_BUSY = 0.4;
+
+    private interface Room {
+        boolean exists(int bin, int host);
+    }
+
     private final Arrangement draft;
     private final Scales scales;
     private final Readers readers;
@@ -43,26 +53,43 @@ final class Evacuation {
                 .sorted(Comparator.comparingDouble(bin -> isHeavy(bin) ? -scales.weight(Scales.CPU, bin) : 0))
                 .toList();
         evacuees.stream().filter(this::isHeavy).forEach(bin -> {
-            if (!toStandby(bin)) {
+            if (!toStandby(bin, this::staysEven)) {
                 inRuns(List.of(bin));
             }
         });
         List<Integer> rest = new ArrayList<>();
         for (int bin : evacuees) {
-            if (!isHeavy(bin) && !toStandby(bin)) {
+            if (!isHeavy(bin) && !toStandby(bin, this::staysEven)) {
                 rest.add(bin);
             }
         }
-        inRuns(rest);
+        List<Integer> copied = new ArrayList<>();
+        for (int bin : rest) {
+            if (!toStandby(bin, this::staysAtEase)) {
+                copied.add(bin);
+            }
+        }
+        inRuns(copied);
     }
 
-    /// Moves the bin to a host that has it already, if that leaves one so even that no later plan would mind.
-    private boolean toStandby(int bin) {
+    /// Moves the bin to a host that has it already, if one has room.
+    private boolean toStandby(int bin, Room room) {
         OptionalInt standby = draft.standbys(bin)
-                .filter(host -> draft.fits(bin, host) && scales.peakWith(bin, host) <= 1 + Planner.TOLERANCE)
+                .filter(host -> draft.fits(bin, host) && room.exists(bin, host))
                 .findFirst();
         standby.ifPresent(host -> draft.move(bin, host));
         return standby.isPresent();
+    }
+
+    /// No later plan would mind.
+    private boolean staysEven(int bin, int host) {
+        return scales.peakWith(bin, host) <= 1 + Planner.TOLERANCE;
+    }
+
+    /// A copy would wait for a checkpoint and a replay, and its destination would read the lane and append to its sinks
+    /// for good. See `journal/draining-a-tenth.md`.
+    private boolean staysAtEase(int bin, int host) {
+        return scales.peakWith(bin, host) <= MOST_STANDBY_LEVEL && draft.busyWith(bin, host) <= MOST_STANDBY_BUSY;
     }
 
     private void inRuns(List<Integer> evacuees) {

@@ -132,13 +132,37 @@ class PlannerTest {
     }
 
     @Test
-    void aStandbyTakesNoMoreThanItsShareOfADrainAndGoesFirst() {
+    void aBusyStandbyTakesNoMoreThanItsShareOfADrainAndGoesFirst() {
         cluster(4, 4, 4, 1_200, _ -> 0.001, _ -> 1L << 20);
         standBy(bin -> (bin / 300 + 1) % 4);
         List<Step> steps = drain(0);
         assertThat(steps.getFirst().toStandby()).isTrue();
         assertThat(copyBytes(steps)).isBetween(155L << 20, 165L << 20);
         assertThat(sums(_ -> 1)[1]).isBetween(435.0, 440.0);
+    }
+
+    @Test
+    void standbysWithTimeToSpareTakeAllOfADrainInALargeCluster() {
+        assertThat(copyBytes(drainOneOfForty(0.0005, 3))).isZero();
+        assertThat(sums(_ -> 1)).startsWith(0, 400, 400, 400, 300);
+    }
+
+    @Test
+    void busyStandbysTakeOnlyTheirFairShare() {
+        assertThat(copyBytes(drainOneOfForty(0.0015, 3))).isBetween(180L << 20, 190L << 20);
+    }
+
+    @Test
+    void aLoneStandbyTakesAtMostHalfAsMuchAgainAsItsShare() {
+        assertThat(copyBytes(drainOneOfForty(0.0005, 1))).isPositive();
+        assertThat(sums(_ -> 1)[1]).isBetween(455.0, 462.0);
+    }
+
+    /// Each of four neighbours has 300 bins, for which so many of the others stand by.
+    private List<Step> drainOneOfForty(double cpuOfBin, int standbys) {
+        cluster(40, 40, 10, 12_000, _ -> cpuOfBin, _ -> 1L << 20);
+        standBy(bin -> bin / 1_200 * 4 + (bin / 300 + 1 + bin % standbys) % 4);
+        return drain(0);
     }
 
     @Test
