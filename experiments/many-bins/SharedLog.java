@@ -129,6 +129,7 @@ final class SharedLog implements Log {
                     fetchedBeat = beat;
                     end = stored.end;
                 }
+                if (SINKS.containsKey(partition.topic())) position = Math.max(position, end); // Their records are not kept.
                 if (position >= end) return null;
                 if (at == batch.capacity()) {
                     Batch found = stored.batches.floorEntry(position).getValue();
