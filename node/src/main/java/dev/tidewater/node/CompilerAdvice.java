@@ -24,6 +24,8 @@ public final class CompilerAdvice {
             "core.input.EventBlock::beginStretch",
             // A move takes branches here that were never taken. Inlined, that would discard an event's whole path.
             "core.worker.holding.Holding::accept",
+            "core.bridge.Ferry::copy",
+            "core.bridge.Ferry::appendCopy",
             // The compiler inlines only so much into one method, and what comes last is left to allocate. So each
             // function, window and codec is a method of its own, with the engine's work outside.
             "core.bin.RootLink*::decodeAndPass",

@@ -165,6 +165,11 @@ public final class Ferry implements AutoCloseable {
                 log, share.stage(), arrivalLog, merge, entry -> appendFrontier(0, 0, entry.toHeader()));
     }
 
+    /// Has it append nothing to the home lanes. It comes before its first turn.
+    void divertTo(Appender elsewhere) {
+        Arrays.fill(homes, elsewhere);
+    }
+
     /// Says whether the job may read the envelopes of the records that are still to be copied.
     public void copyEnvelopes(boolean areRead) {
         copiesEnvelopes = areRead;
@@ -390,9 +395,13 @@ public final class Ferry implements AutoCloseable {
                     .write(origin, signer, new LaneId(share.home().index(), home), key, value);
             originBytes.set(origin);
             ChangePlace place = placeOf(bridged, record, timeMs);
-            homes[home].append(
-                    key, value, RollbackHeader.with(rewinds.rollbackNumber(), headersOf(record, mostBytes, place)));
+            appendCopy(home, RollbackHeader.with(rewinds.rollbackNumber(), headersOf(record, mostBytes, place)));
         }
+    }
+
+    /// It is compiled by itself, as the only part of a copy that a [FerryRehearsal] does otherwise.
+    private void appendCopy(int home, Header[] all) {
+        homes[home].append(key, value, all);
     }
 
     private @Nullable ChangePlace placeOf(Partition bridged, LogRecord record, long timeMs) {

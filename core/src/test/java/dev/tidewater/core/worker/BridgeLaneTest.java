@@ -12,6 +12,7 @@ import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Params;
 import dev.tidewater.api.graph.Bridging;
+import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LedgerCodec;
@@ -84,6 +85,47 @@ class BridgeLaneTest {
                 .satisfiesExactly(
                         first -> assertThat(first).contains("offsets 0 to 2 of in-0 had been removed"),
                         second -> assertThat(second).contains("offsets 0 to 4 of in-1 had been removed"));
+    }
+
+    @Test
+    void aFollowerOfABusyTopicRehearsesWithoutCopyingAndIsReadyOnlyThen() {
+        Partition busy = new Partition("in", 0);
+        for (int i = 0; i < 10_000; i++) {
+            log.appender(busy).append(TEXT, TEXT);
+        }
+        followFrom(Map.of(0, 9_000L, 1, 10L));
+
+        assertThat(log.reads).contains(busy);
+        assertThat(topics.of(new Partition("job.bridge.in", 0))).isEmpty();
+        assertThat(readiness()).startsWith(false, false).endsWith(true);
+
+        record(new LedgerRecord.Assign(1, BIN, new Tenure(2, SELF, 0), null));
+        record(new LedgerRecord.Released(1, BIN, 0, List.of(new Cut(time.wallMs, List.of(0L, 0L), List.of(0, 0)))));
+        run();
+        assertThat(copies()).isEqualTo(1_010);
+    }
+
+    @Test
+    void aFollowerOfAQuietTopicDoesNotReadIt() {
+        followFrom(Map.of(0, 10L, 1, 10L));
+
+        assertThat(log.reads).noneMatch(partition -> partition.topic().equals("in"));
+        assertThat(readiness()).endsWith(true);
+    }
+
+    private void followFrom(Map<Integer, Long> offsets) {
+        startUnder(
+                OTHER,
+                specOf(Formats.NEWEST),
+                new LedgerRecord.Bridged(new Progress(offsets, time.wallMs - 1, time.wallMs), 0),
+                new LedgerRecord.Follow(1, BIN, SELF));
+    }
+
+    private List<Boolean> readiness() {
+        return leader.heartbeats.stream()
+                .flatMap(heartbeat -> heartbeat.followed().stream())
+                .map(followed -> followed.ready().equals(BIN))
+                .toList();
     }
 
     @Test

@@ -6,6 +6,8 @@ import dev.tidewater.core.coordinator.view.StatusView.WorkerView;
 import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
 import dev.tidewater.node.Operator;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.http.Unavailable;
@@ -95,6 +97,7 @@ final class Disturber {
                 operator.rebalance(Start.NOW);
                 await("the rebalance", status -> status.movesPending() == 0);
             }
+            case MOVE_FERRY -> moveFerry();
             case MOVE_BESIDE_PAUSED -> {
                 pause();
                 moveBetweenOthers();
@@ -245,16 +248,29 @@ final class Disturber {
     }
 
     /// Returns how many seconds it took.
-    private double move(BinSet bins, String to) {
+    private double move(int stage, BinSet bins, String to) {
         long startNs = System.nanoTime();
-        long plan = operator.move(0, bins, to, Tenure.AT_ONCE, Start.NOW).id();
+        long plan = operator.move(stage, bins, to, Tenure.AT_ONCE, Start.NOW).id();
         await("the move", _ -> operator.plan(plan).stepsPending() == 0);
         return (System.nanoTime() - startNs) / 1e9;
     }
 
+    private void moveFerry() {
+        Layout layout = nodes.cluster().layout();
+        History.Span ferry = operator.owners(false).stream()
+                .filter(span -> layout.stage(span.stage()).kind() == Stage.Kind.BRIDGE)
+                .findFirst()
+                .orElseThrow();
+        List<String> workers = workers();
+        move(
+                ferry.stage(),
+                BinSet.of(ferry.bin()),
+                workers.get((workers.indexOf(ferry.worker()) + 1) % workers.size()));
+    }
+
     private void moveBetweenOthers() {
         List<String> others = others(2);
-        move(binsOf(others.getFirst()), others.getLast());
+        move(0, binsOf(others.getFirst()), others.getLast());
     }
 
     /// Moves a worker's bins a third at a time. The first warms the code, and the second is the control.
@@ -263,7 +279,7 @@ final class Disturber {
         BinSet bins = binsOf(others.getFirst());
         IntToDoubleFunction moveThird = third -> {
             Waits.sleep(BETWEEN_MOVES);
-            return move(BinSet.of(bins.stream().filter(bin -> bin % 3 == third)), others.getLast());
+            return move(0, BinSet.of(bins.stream().filter(bin -> bin % 3 == third)), others.getLast());
         };
         var _ = moveThird.applyAsDouble(0);
         double undisturbed = moveThird.applyAsDouble(1);

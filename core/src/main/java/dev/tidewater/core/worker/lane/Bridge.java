@@ -6,6 +6,7 @@ import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bridge.Ferry;
+import dev.tidewater.core.bridge.FerryRehearsal;
 import dev.tidewater.core.bridge.Missed;
 import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.bridge.SizeLimit;
@@ -25,6 +26,7 @@ import dev.tidewater.core.worker.output.AckBarrier;
 import dev.tidewater.core.worker.output.Outlet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,6 +51,7 @@ final class Bridge implements AutoCloseable {
     private final Outlet outlet;
     private final ControlAppender controls;
     private final SizeLimit limit;
+    private final FerryRehearsal rehearsal;
 
     private List<JobVersion> upgrades = List.of();
     private long sixthRulesMs;
@@ -73,6 +76,7 @@ final class Bridge implements AutoCloseable {
         this.outlet = outlet;
         this.controls = controls;
         this.limit = limit;
+        this.rehearsal = new FerryRehearsal(context.settings().sliceItems(), items -> open(items, _ -> {}));
     }
 
     /// It must have its turn before a handoff does. Its last progress then precedes the release in the ledger, and the
@@ -83,6 +87,11 @@ final class Bridge implements AutoCloseable {
             // A follower's first copy should not wait for the topic to be described.
             var _ = context.log()
                     .partitions(context.layout().stage(lane.stage()).topic());
+        }
+        if (holding != null && holding.ownership() == null && ferry == null) {
+            worked = rehearsal.advance(ledger.bridged(), nowMs, this::rehearseTurn);
+        } else {
+            rehearsal.close();
         }
         if (holding != null && holding.isSending()) {
             worked = run(holding, nowMs);
@@ -102,26 +111,11 @@ final class Bridge implements AutoCloseable {
 
     private boolean run(Holding holding, long nowMs) {
         if (ferry == null) {
-            ferry = new Ferry(
-                    context.log(),
-                    context.layout(),
-                    context.signer(),
-                    lane,
-                    ledger.bridged(),
-                    ledger.rewinds(),
-                    limit,
-                    context.settings().sliceItems(),
-                    this::onSkip);
+            ferry = open(context.settings().sliceItems(), this::onSkip);
             savedMs = nowMs;
         }
-        ferry.onOwnClock(context.clock().wallMs());
-        ferry.onRecorded(ledger.bridged());
-        Graph newest = upgrades.isEmpty() ? null : context.versions().find(upgrades.getLast());
-        if (newest != null) {
-            ferry.onVersion(newest);
-        }
         int taken = 0;
-        Bridging declared = settlesEnvelopes(ferry) ? declared(ferry) : null;
+        Bridging declared = inform(ferry);
         if (!Objects.equals(declared, lastDeclared)) {
             lastDeclared = declared;
             gap = null;
@@ -132,6 +126,7 @@ final class Bridge implements AutoCloseable {
         } catch (LogGapException e) {
             gap = e.getMessage();
         }
+        rehearsal.count(taken);
         holding.countEvents(taken);
         holding.countItems(taken);
         if (saving == null
@@ -141,6 +136,40 @@ final class Bridge implements AutoCloseable {
             saving = new Saving(ferry.progress(), outlet.barrier());
         }
         return taken > 0;
+    }
+
+    private Ferry open(int turnItems, Consumer<Skip> onSkip) {
+        return new Ferry(
+                context.log(),
+                context.layout(),
+                context.signer(),
+                lane,
+                ledger.bridged(),
+                ledger.rewinds(),
+                limit,
+                turnItems,
+                onSkip);
+    }
+
+    /// Tells a ferry what it has to know before a turn. Returns what the job declares, or null if that is not known.
+    private @Nullable Bridging inform(Ferry running) {
+        running.onOwnClock(context.clock().wallMs());
+        running.onRecorded(ledger.bridged());
+        Graph newest = upgrades.isEmpty() ? null : context.versions().find(upgrades.getLast());
+        if (newest != null) {
+            running.onVersion(newest);
+        }
+        return settlesEnvelopes(running) ? declared(running) : null;
+    }
+
+    private int rehearseTurn(Ferry diverted) {
+        Bridging declared = inform(diverted);
+        return declared == null ? 0 : diverted.doWork(declared, context.clock().nowMs(), context.presentMs());
+    }
+
+    /// See [FerryRehearsal#isAwaited].
+    boolean isWarmingUp() {
+        return rehearsal.isAwaited(context.clock().nowMs(), context.presentMs());
     }
 
     /// Takes in the job's later versions, which may declare something else.
@@ -286,6 +315,7 @@ final class Bridge implements AutoCloseable {
 
     @Override
     public void close() {
+        rehearsal.close();
         if (ferry != null) {
             ferry.close();
         }

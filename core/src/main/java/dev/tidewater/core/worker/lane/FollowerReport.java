@@ -92,7 +92,8 @@ final class FollowerReport {
     }
 
     /// @param heldBins how many the writer holds, with those that are not on a cursor yet
-    WorkerMessage.Followed take(int heldBins) {
+    /// @param mayBeReady whether bins that are level need nothing more
+    WorkerMessage.Followed take(int heldBins, boolean mayBeReady) {
         BinSet ready = BinSet.EMPTY;
         BinSet warm = BinSet.EMPTY;
         long behindMs = 0;
@@ -103,7 +104,7 @@ final class FollowerReport {
             BinSet following = cursor.following();
             loadedBins += cursor.members().size();
             boolean isLevel = cursor.isLevel() || (cursor.isStuck() && isOwnerStuck(following));
-            ready = isLevel && !cursor.isStandby() ? ready.union(following) : ready;
+            ready = isLevel && mayBeReady && !cursor.isStandby() ? ready.union(following) : ready;
             warm = isLevel || cursor.isKeepingUp() ? warm.union(following) : warm;
             if (cursor.isStuck()) {
                 continue;

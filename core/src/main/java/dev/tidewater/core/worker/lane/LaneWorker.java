@@ -407,7 +407,7 @@ public final class LaneWorker implements AutoCloseable {
 
     /// Its progress with the bins that others own, or null if there are none.
     public WorkerMessage.@Nullable Followed followed() {
-        return isFollowing() ? followerReport.take(holdings().size()) : null;
+        return isFollowing() ? followerReport.take(holdings().size(), bridge == null || !bridge.isWarmingUp()) : null;
     }
 
     /// The versions that its cursors have met, if the ledger does not show them yet.
