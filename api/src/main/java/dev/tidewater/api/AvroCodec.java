@@ -144,31 +144,33 @@ final class AvroCodec<T> implements Codec<T> {
 
     @Override
     public void encode(T value, ByteWriter out) {
-        byte[] bytes = AvroNesting.withStack(() -> write(value));
-        if (rules >= Rules.FOURTH) {
-            checkReadable(bytes);
+        int from = out.length();
+        boolean needsCheck = AvroNesting.withStack(() -> {
+            out.truncate(from);
+            return write(value, out);
+        });
+        if (needsCheck && rules >= Rules.FOURTH) {
+            checkReadable(out, from);
         }
-        out.putBytes(bytes);
     }
 
-    /// A map may have one key as a `String` and as a `Utf8`, and a `Utf8` may hold any bytes.
-    private void checkReadable(byte[] bytes) {
+    private void checkReadable(ByteWriter out, int from) {
         try {
-            AvroBytes.check(schema, bytes, 0, bytes.length);
+            AvroBytes.check(schema, out.array(), from, out.length() - from);
         } catch (IOException e) {
             throw new IllegalArgumentException("the value could not be read again: " + e.getMessage(), e);
         }
     }
 
-    private byte[] write(T value) {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    /// Returns [AvroWriter#mayBeUnreadable].
+    private boolean write(T value, ByteWriter out) {
+        AvroWriter<T> writer = new AvroWriter<>(schema, writing, rules, isStored);
         try {
-            new AvroWriter<T>(schema, writing, rules, isStored)
-                    .write(value, EncoderFactory.get().directBinaryEncoder(bytes, null));
+            writer.write(value, new AvroEncoder(out));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return bytes.toByteArray();
+        return writer.mayBeUnreadable();
     }
 
     @Override
@@ -206,8 +208,9 @@ final class AvroCodec<T> implements Codec<T> {
             }
             // Two texts may give one key of a `java-key-class`, such as 7 and 007.
             if (entries > 1 && !textClasses.isEmpty() && !resolves) {
-                byte[] kept = write(value);
-                if (AvroBytes.check(schema, kept, 0, kept.length) != entries) {
+                ByteWriter kept = new ByteWriter();
+                write(value, kept);
+                if (AvroBytes.check(schema, kept.array(), 0, kept.length()) != entries) {
                     throw new IOException("a map has a key twice");
                 }
             }

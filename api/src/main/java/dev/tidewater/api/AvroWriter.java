@@ -1,5 +1,7 @@
 package dev.tidewater.api;
 
+import java.util.IdentityHashMap;
+
 import dev.tidewater.api.graph.Rules;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -25,6 +27,15 @@ import org.jspecify.annotations.Nullable;
 /// Writes one Avro value, with map entries in order. It refuses what Avro would change to make it fit, such as a
 /// `Long` that is too large for an `int` field.
 final class AvroWriter<T> extends SpecificDatumWriter<T> {
+    private static final Map<Class<?>, Schema.Type> PLAIN_TYPES = new IdentityHashMap<>(Map.of(
+            Boolean.class, Schema.Type.BOOLEAN,
+            Integer.class, Schema.Type.INT,
+            Long.class, Schema.Type.LONG,
+            Float.class, Schema.Type.FLOAT,
+            Double.class, Schema.Type.DOUBLE,
+            String.class, Schema.Type.STRING,
+            Utf8.class, Schema.Type.STRING));
+
     /// Whether that goes for logical types and all kinds of text too.
     private final boolean thorough;
 
@@ -34,16 +45,24 @@ final class AvroWriter<T> extends SpecificDatumWriter<T> {
     private final boolean keepsUnits;
 
     private int depth;
+    private boolean mayBeUnreadable;
 
     AvroWriter(Schema schema, SpecificData model, int rules, boolean isStored) {
         super(schema, model);
         keepsClasses = isStored && rules >= Rules.SIXTH;
         keepsUnits = rules >= Rules.SIXTH;
         thorough = rules >= Rules.FOURTH;
+        mayBeUnreadable = model.useCustomCoders();
+    }
+
+    /// A map may have one key as a `String` and as a `Utf8`, and a `Utf8` may hold any bytes.
+    boolean mayBeUnreadable() {
+        return mayBeUnreadable;
     }
 
     @Override
     protected Iterable<Map.Entry<Object, Object>> getMapEntries(Object map) {
+        mayBeUnreadable = true;
         return Erasure.<Map<Object, Object>>erase(map).entrySet().stream()
                 .sorted(Comparator.comparing(entry -> entry.getKey().toString()))
                 .toList();
@@ -51,6 +70,10 @@ final class AvroWriter<T> extends SpecificDatumWriter<T> {
 
     @Override
     protected void writeWithoutConversion(Schema schema, Object datum, Encoder out) throws IOException {
+        if (schema.getType() == plainTypeOf(datum)) {
+            super.writeWithoutConversion(schema, datum, out);
+            return;
+        }
         int before = depth;
         switch (schema.getType()) {
             case RECORD, ARRAY, MAP -> depth = Nesting.inside(depth);
@@ -77,10 +100,26 @@ final class AvroWriter<T> extends SpecificDatumWriter<T> {
     protected void writeString(Object datum, Encoder out) throws IOException {
         if (datum instanceof String text) {
             PlainCodecs.checkWhole(text);
-        } else if (thorough && !(datum instanceof Utf8)) {
+        } else if (datum instanceof Utf8 raw) {
+            mayBeUnreadable |= !isAscii(raw);
+        } else if (thorough) {
             PlainCodecs.checkWhole(datum.toString());
         }
         super.writeString(datum, out);
+    }
+
+    private static boolean isAscii(Utf8 text) {
+        byte[] bytes = text.getBytes();
+        int bits = 0;
+        for (int i = 0; i < text.getByteLength(); i++) {
+            bits |= bytes[i];
+        }
+        return bits >= 0;
+    }
+
+    /// The type that a value has with no conversion and no loss, if its class alone decides that.
+    private static Schema.@Nullable Type plainTypeOf(@Nullable Object datum) {
+        return datum == null ? Schema.Type.NULL : PLAIN_TYPES.get(datum.getClass());
     }
 
     @Override
@@ -98,6 +137,16 @@ final class AvroWriter<T> extends SpecificDatumWriter<T> {
     /// Avro takes the first branch for a value's class. Only a time of day can have two, as an `int` and as a `long`.
     @Override
     protected int resolveUnion(Schema union, Object datum) {
+        Schema.Type plain = plainTypeOf(datum);
+        List<Schema> branches = union.getTypes();
+        if (plain != null && branches.size() == 2) {
+            // Most unions are a type and null, and Avro finds a branch by its name.
+            for (int i = 0; i < 2; i++) {
+                if (branches.get(i).getType() == plain && (datum == null || branches.get(1 - i).getType() == Schema.Type.NULL)) {
+                    return i;
+                }
+            }
+        }
         if (thorough && datum instanceof LocalTime time && time.toNanoOfDay() % 1_000_000 != 0) {
             Integer index = union.getIndexNamed(Schema.Type.LONG.getName());
             if (index != null

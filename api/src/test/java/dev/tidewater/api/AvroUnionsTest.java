@@ -1,5 +1,21 @@
 package dev.tidewater.api;
 
+import org.apache.avro.util.RandomData;
+
+import org.apache.avro.io.EncoderFactory;
+
+import org.apache.avro.generic.GenericDatumWriter;
+
+import org.apache.avro.generic.GenericRecord;
+
+import org.apache.avro.SchemaBuilder;
+
+import java.util.List;
+
+import java.io.ByteArrayOutputStream;
+
+import java.io.IOException;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -23,6 +39,26 @@ class AvroUnionsTest {
                         LogicalTypes.timeMillis().addToSchema(Schema.create(Schema.Type.INT)),
                         LogicalTypes.timeMicros().addToSchema(Schema.create(Schema.Type.LONG))),
                 model);
+    }
+
+    @Test
+    void randomRecordsGetTheBytesThatAvroGivesThem() throws IOException {
+        var fields = SchemaBuilder.record("All").fields();
+        Schema none = Schema.create(Schema.Type.NULL);
+        for (String name : List.of("boolean", "int", "long", "float", "double", "string", "bytes")) {
+            Schema one = new Schema.Parser().parse('"' + name + '"');
+            fields.name(name + "0").type(one).noDefault();
+            fields.name(name + "1").type(Schema.createUnion(none, one)).noDefault();
+            fields.name(name + "2").type(Schema.createArray(Schema.createUnion(one, none))).noDefault();
+        }
+        Schema schema = fields.endRecord();
+        Codec<GenericRecord> codec = Codecs.avro(schema);
+
+        for (Object record : new RandomData(schema, 200, 1)) {
+            var bytes = new ByteArrayOutputStream();
+            new GenericDatumWriter<>(schema).write(record, EncoderFactory.get().directBinaryEncoder(bytes, null));
+            assertThat(Codecs.encode(codec, (GenericRecord) record)).isEqualTo(bytes.toByteArray());
+        }
     }
 
     @Test

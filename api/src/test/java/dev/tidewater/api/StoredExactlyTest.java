@@ -1,5 +1,7 @@
 package dev.tidewater.api;
 
+import java.util.Optional;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -330,8 +332,19 @@ class StoredExactlyTest {
         }
     }
 
+    record Swapped(long low, long high) {
+        Swapped(long low, long high) {
+            this.low = high;
+            this.high = low;
+        }
+    }
+
+    record Purse(double share, List<Optional<Cents[]>> coins) {}
+
     @Test
     void aConstructorThatChangesStoredValuesIsRefused() {
+        refused(new Swapped(1, 2), "would come back changed");
+        refused(new Purse(0.5, List.of(Optional.of(new Cents[] {new Cents(1)}))), "would come back changed");
         refused(new Cents(1), "would come back changed");
         refused(new Turned(new ArrayList<>(List.of(1, 2))), "would come back changed");
         assertThat(stored(new Tidy(" a", List.of(1)))).isEqualTo(new Tidy("a", List.of(1)));

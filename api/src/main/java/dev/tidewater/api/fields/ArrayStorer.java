@@ -31,6 +31,11 @@ record ArrayStorer(Class<?> elementType, Slot element) implements Storer {
     }
 
     @Override
+    public boolean isFaithful(Set<Slot> seen) {
+        return element.isFaithful(seen);
+    }
+
+    @Override
     public Form form(Set<String> seen) {
         return Form.around("array", element.form(seen));
     }

@@ -88,6 +88,11 @@ final class CaseStorer implements Storer {
     }
 
     @Override
+    public boolean isFaithful(Set<Slot> seen) {
+        return cases.values().stream().allMatch(one -> one.isFaithful(seen));
+    }
+
+    @Override
     public Form form(Set<String> seen) {
         String id = "stored." + declared.toCanonical();
         if (!seen.add(id)) {

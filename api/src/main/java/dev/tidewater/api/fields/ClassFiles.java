@@ -1,5 +1,11 @@
 package dev.tidewater.api.fields;
 
+import java.lang.classfile.instruction.FieldInstruction;
+
+import java.lang.reflect.RecordComponent;
+
+import java.util.ArrayList;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -30,10 +36,7 @@ public final class ClassFiles {
                 + Arrays.stream(types, 0, parameter)
                         .mapToInt(type -> TypeKind.from(type).slotSize())
                         .sum();
-        List<CodeElement> body = bodyOf(
-                        constructor.getDeclaringClass(),
-                        "<init>",
-                        MethodType.methodType(void.class, types).toMethodDescriptorString())
+        List<CodeElement> body = bodyOf(constructor)
                 .stream()
                 .filter(element -> element instanceof Instruction && !(element instanceof ConstantInstruction))
                 .toList();
@@ -41,6 +44,33 @@ public final class ClassFiles {
                 && IntStream.range(1, body.size())
                         .filter(at -> body.get(at - 1) instanceof LoadInstruction load && load.slot() == slot)
                         .allMatch(at -> isOnlyKept(body, at, slot));
+    }
+
+    /// Whether a record's canonical constructor does just what the one does that the compiler would give it.
+    static boolean isImplicit(Constructor<?> constructor) {
+        List<String> implicit = new ArrayList<>(List.of("load 0", "java/lang/Record"));
+        int slot = 1;
+        for (RecordComponent component : constructor.getDeclaringClass().getRecordComponents()) {
+            implicit.addAll(List.of("load 0", "load " + slot, "put " + component.getName()));
+            slot += TypeKind.from(component.getType()).slotSize();
+        }
+        implicit.add(Opcode.RETURN.name());
+        return implicit.equals(bodyOf(constructor).stream()
+                .filter(Instruction.class::isInstance)
+                .map(element -> switch (element) {
+                    case LoadInstruction load -> "load " + load.slot();
+                    case InvokeInstruction call -> call.owner().asInternalName();
+                    case FieldInstruction field when field.opcode() == Opcode.PUTFIELD -> "put " + field.name();
+                    default -> ((Instruction) element).opcode().name();
+                })
+                .toList());
+    }
+
+    private static List<CodeElement> bodyOf(Constructor<?> constructor) {
+        return bodyOf(
+                constructor.getDeclaringClass(),
+                "<init>",
+                MethodType.methodType(void.class, constructor.getParameterTypes()).toMethodDescriptorString());
     }
 
     private static boolean isOnlyKept(List<CodeElement> body, int at, int slot) {

@@ -1,5 +1,7 @@
 package dev.tidewater.api.fields;
 
+import java.util.ArrayDeque;
+
 import com.fasterxml.jackson.databind.JavaType;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Form;
@@ -155,6 +157,11 @@ record ContainerStorer(
         return arrangement == Arrangement.IGNORING_CASE
                 ? Collections.unmodifiableSequencedMap((SequencedMap<?, ?>) map)
                 : map;
+    }
+
+    @Override
+    public boolean isFaithful(Set<Slot> seen) {
+        return own == null && (List.class.isAssignableFrom(declared) || declared == ArrayDeque.class) && keys.isFaithful(seen);
     }
 
     @Override

@@ -37,6 +37,11 @@ final class EnumStorer implements Storer {
     }
 
     @Override
+    public boolean isFaithful(Set<Slot> seen) {
+        return true;
+    }
+
+    @Override
     public Form form(Set<String> seen) {
         return Form.ofConstants(names);
     }

@@ -25,6 +25,8 @@ public final class Fields {
     private final Slot blind;
 
     private final boolean isExact;
+    /// See [#checkComesBack]. It takes longer than the write itself.
+    private final boolean needsCheck;
 
     /// @param rules the number of the [Rules] by which it writes. It reads what any have written.
     public Fields(Class<?> type, int rules) {
@@ -32,6 +34,7 @@ public final class Fields {
         earlier = new Storers(Rules.FOURTH - 1, false).slotFor(type);
         blind = new Storers(Math.max(rules, Rules.FOURTH), true).slotFor(type);
         isExact = rules >= Rules.FOURTH;
+        needsCheck = isExact && !root.isFaithful(new HashSet<>());
     }
 
     /// Whether a field of this type holds a value, unlike a lock, a logger or a way back to what holds its owner.
@@ -76,7 +79,7 @@ public final class Fields {
     public void write(Object value, ByteWriter out) {
         int from = out.length();
         (isExact ? root : earlier).write(Objects.requireNonNull(value), out, 0);
-        if (isExact) {
+        if (needsCheck) {
             checkComesBack(value, out, from);
         }
     }

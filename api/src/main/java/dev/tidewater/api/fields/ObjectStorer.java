@@ -49,12 +49,20 @@ final class ObjectStorer implements Storer {
     private final Constructor<?> constructor;
     private final Map<String, Member> members;
     private final List<Field> dropped;
+    /// The members as they are written, each with its name's bytes.
+    private final Member[] inOrder;
+
+    private final byte[][] names;
+    private final @Nullable Object[] absentArguments;
 
     private ObjectStorer(Class<?> type, Constructor<?> constructor, Map<String, Member> members, List<Field> dropped) {
         this.dropped = dropped;
         this.type = type;
         this.constructor = constructor;
         this.members = members;
+        this.inOrder = members.values().toArray(Member[]::new);
+        this.names = members.keySet().stream().map(Wire::bytesOf).toArray(byte[][]::new);
+        this.absentArguments = Instances.absentArguments(constructor);
     }
 
     static Storer of(JavaType type, Storers storers) {
@@ -134,9 +142,9 @@ final class ObjectStorer implements Storer {
         int inside = Nesting.inside(depth);
         out.putVarint(members.size());
         try {
-            for (Map.Entry<String, Member> member : members.entrySet()) {
-                Wire.putText(member.getKey(), out);
-                member.getValue().slot.write(member.getValue().field.get(value), out, inside);
+            for (int i = 0; i < inOrder.length; i++) {
+                out.putBytes(names[i]);
+                inOrder[i].slot.write(inOrder[i].field.get(value), out, inside);
             }
             if (!dropped.isEmpty()) {
                 checkLosesNothing(value);
@@ -148,7 +156,7 @@ final class ObjectStorer implements Storer {
 
     /// A field that is left out comes back as the constructor makes it.
     private void checkLosesNothing(Object value) throws IllegalAccessException {
-        @Nullable Object[] arguments = Instances.absentArguments(constructor);
+        @Nullable Object[] arguments = absentArguments.clone();
         if (type.isRecord()) {
             for (Member member : members.values()) {
                 arguments[member.component] = member.field.get(value);
@@ -166,7 +174,7 @@ final class ObjectStorer implements Storer {
     @Override
     public Object read(ByteBuffer in, int depth) {
         int inside = Nesting.inside(depth);
-        @Nullable Object[] arguments = Instances.absentArguments(constructor);
+        @Nullable Object[] arguments = absentArguments.clone();
         Object object = type.isRecord() ? null : Instances.make(constructor);
         try {
             int count = Wire.count(in);
@@ -174,7 +182,7 @@ final class ObjectStorer implements Storer {
                 fillAbsent(object, arguments);
             }
             for (int i = 0; i < count; i++) {
-                Member member = Storers.known(members, Wire.text(in));
+                Member member = i < names.length && Wire.passes(in, names[i]) ? inOrder[i] : Storers.known(members, Wire.text(in));
                 member.set(object, arguments, member.slot.read(in, inside));
             }
         } catch (IllegalAccessException e) {
@@ -191,6 +199,11 @@ final class ObjectStorer implements Storer {
                 member.field.set(object, Instances.absent(member.field.getType()));
             }
         }
+    }
+
+    @Override
+    public boolean isFaithful(Set<Slot> seen) {
+        return dropped.isEmpty() && (!type.isRecord() || ClassFiles.isImplicit(constructor)) && members.values().stream().allMatch(member -> member.slot.isFaithful(seen));
     }
 
     @Override

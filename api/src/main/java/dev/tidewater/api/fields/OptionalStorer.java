@@ -19,6 +19,11 @@ record OptionalStorer(Slot content) implements Storer {
     }
 
     @Override
+    public boolean isFaithful(Set<Slot> seen) {
+        return content.isFaithful(seen);
+    }
+
+    @Override
     public Form form(Set<String> seen) {
         return Form.around("Optional", content.form(seen));
     }

@@ -126,6 +126,11 @@ record PrimitiveArrayStorer(Class<?> elementType) implements Storer {
     }
 
     @Override
+    public boolean isFaithful(Set<Slot> seen) {
+        return true;
+    }
+
+    @Override
     public Form form(Set<String> seen) {
         return Form.around("array", Form.of(elementType.getSimpleName()));
     }

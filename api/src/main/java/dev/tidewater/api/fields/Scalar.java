@@ -150,6 +150,11 @@ record Scalar(Class<?> declared, BiConsumer<Object, ByteWriter> writer, Function
     }
 
     @Override
+    public boolean isFaithful(Set<Slot> seen) {
+        return methodType(declared).unwrap().returnType().isPrimitive() || declared == String.class || declared == byte[].class;
+    }
+
+    @Override
     public Form form(Set<String> seen) {
         return Form.of(declared.getSimpleName());
     }

@@ -36,6 +36,10 @@ final class Slot {
         return in.get() == EMPTY ? null : requireNonNull(storer).read(in, depth);
     }
 
+    boolean isFaithful(Set<Slot> seen) {
+        return !seen.add(this) || requireNonNull(storer).isFaithful(seen);
+    }
+
     Form form(Set<String> seen) {
         return requireNonNull(storer).form(seen);
     }

@@ -14,6 +14,13 @@ interface Storer {
 
     Object read(ByteBuffer in, int depth);
 
+    /// Whether all that it writes is sure to be read back as it was, since none of the job's code has a say.
+    ///
+    /// @param seen the slots that are being asked already
+    default boolean isFaithful(Set<Slot> seen) {
+        return false;
+    }
+
     /// Describes what it stores.
     ///
     /// @param seen the ids of the types that have been spelled out

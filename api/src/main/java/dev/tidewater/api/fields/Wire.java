@@ -1,5 +1,7 @@
 package dev.tidewater.api.fields;
 
+import java.util.Arrays;
+
 import dev.tidewater.api.ByteWriter;
 import java.nio.ByteBuffer;
 
@@ -12,6 +14,24 @@ final class Wire {
         for (int i = 0; i < text.length(); i++) {
             out.putVarint(text.charAt(i));
         }
+    }
+
+    /// What [#putText] writes.
+    static byte[] bytesOf(String text) {
+        ByteWriter out = new ByteWriter();
+        putText(text, out);
+        return out.toArray();
+    }
+
+    /// Moves past these bytes if they come next, and returns whether they did.
+    static boolean passes(ByteBuffer in, byte[] expected) {
+        int at = in.arrayOffset() + in.position();
+        if (in.remaining() < expected.length
+                || !Arrays.equals(in.array(), at, at + expected.length, expected, 0, expected.length)) {
+            return false;
+        }
+        in.position(in.position() + expected.length);
+        return true;
     }
 
     static String text(ByteBuffer in) {
