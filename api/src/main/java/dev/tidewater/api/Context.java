@@ -19,6 +19,14 @@ public interface Context<K, O> {
     /// tag again changes nothing. A key's timers for one time fire in order of their tags.
     void setTimer(long timeMs, long tag);
 
+    /// Keeps a timer from firing, unless it is set again. It does nothing if there is none, or if `timeMs` is not later
+    /// than [#timeMs]. The function must list [Timers#DELETABLE] in its states.
+    ///
+    /// A deleted timer takes room until its time. For one that each event puts off, use [#setTimeout].
+    default void deleteTimer(long timeMs, long tag) {
+        throw Timers.undeclared();
+    }
+
     /// Sets a timer that can be moved or cancelled. A key has one timeout for each tag, so this replaces any earlier
     /// one. The function must list [Timeouts#STATE] in its states. A key's timeouts for one time fire in order of
     /// their tags, before its other timers.
@@ -57,6 +65,11 @@ public interface Context<K, O> {
     /// The key's entries in a sorted map, to read and to change.
     default <M extends Comparable<? super M>, T> SortedEntries<M, T> map(SortedMapState<M, T> state) {
         return new SortedEntries<>(state, this);
+    }
+
+    /// The key's elements in a list, to read and to change.
+    default <T> Elements<T> list(ListState<T> state) {
+        return new Elements<>(state, this);
     }
 
     /// A shared table, or a view of one, as it is at [#timeMs]. This is no copy, and must not be changed.

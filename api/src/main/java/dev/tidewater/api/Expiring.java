@@ -11,18 +11,21 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /// Gives some of a function's states a time to live. Each live value has one timer, which removes it, or is set again
-/// if the value has been put since. It also runs the function's [Timeouts].
+/// if the value has been put since. It also runs the function's [Timeouts], and deletes its [Timers].
 final class Expiring<K, I, O> implements KeyedFunction<K, I, O>, OwnTimers, ExpiringStates {
     private static final byte[] NO_ENTRY = {};
 
     private final KeyedFunction<K, I, O> function;
     private final Map<String, ExpiringCells> cellsByName = new HashMap<>();
 
+    private final boolean deletesTimers;
+
     /// For each timer, the name of the state and the entry that it watches.
     private final Shelf<List<byte[]>> watched = new Shelf<>(SHELF, Codecs.listOf(Codecs.bytes()));
 
     Expiring(KeyedFunction<K, I, O> function, List<TimeToLive> lives, boolean isOfFirstFormat) {
         this.function = function;
+        this.deletesTimers = function.states().contains(Timers.DELETABLE);
         for (TimeToLive life : lives) {
             String name = life.state().name();
             if (function.states().stream().noneMatch(state -> state.name().equals(name))) {
@@ -56,7 +59,7 @@ final class Expiring<K, I, O> implements KeyedFunction<K, I, O>, OwnTimers, Expi
             return null;
         }
         Cell cell = Codecs.decode(cells.stored().codec(), stored);
-        return new Unwrapped(cell.value(), cell.expiresMs());
+        return new Unwrapped(cell.value(), cell.ticket() == ExpiringCells.UNWATCHED ? Long.MAX_VALUE : cell.expiresMs());
     }
 
     @Override
@@ -119,7 +122,9 @@ final class Expiring<K, I, O> implements KeyedFunction<K, I, O>, OwnTimers, Expi
     @Override
     public void onTimer(long tag, Context<K, O> context) {
         if (tag >= TimeToLive.LEAST_TAG) {
-            function.onTimer(tag, viewOf(context));
+            if (!deletesTimers || !Timers.takeNote(context, context.timeMs(), tag)) {
+                function.onTimer(tag, viewOf(context));
+            }
         } else if (isOwnTimer(tag)) {
             expire(tag, context);
         } else if (Timeouts.onTimer(context, tag - Timeouts.FIRST_TAG)) {
@@ -141,37 +146,25 @@ final class Expiring<K, I, O> implements KeyedFunction<K, I, O>, OwnTimers, Expi
         } else if (cell.expiresMs() > context.timeMs()) {
             context.setTimer(cell.expiresMs(), tag);
         } else {
-            context.remove(cells.stored(), where.getLast());
+            drop(cells, where.getLast(), context);
             watched.remove(context, ticket);
         }
     }
 
+    private void drop(ExpiringCells cells, byte[] entry, Context<?, ?> context) {
+        context.remove(cells.stored(), entry);
+        if (cells.declared() instanceof SortedMapState<?, ?> sorted) {
+            sorted.unlist(entry, viewOf(context));
+        }
+    }
+
     /// The context as the function sees it.
-    private final class View<V, R> implements Context<V, R> {
+    private final class View<V, R> extends ForwardingContext<V, R> {
         private final Context<V, R> context;
 
         View(Context<V, R> context) {
+            super(context);
             this.context = context;
-        }
-
-        @Override
-        public V key() {
-            return context.key();
-        }
-
-        @Override
-        public long timeMs() {
-            return context.timeMs();
-        }
-
-        @Override
-        public void count(String name, long amount) {
-            context.count(name, amount);
-        }
-
-        @Override
-        public <T> T get(TableView<T> view) {
-            return context.get(view);
         }
 
         @Override
@@ -181,10 +174,25 @@ final class Expiring<K, I, O> implements KeyedFunction<K, I, O>, OwnTimers, Expi
 
         @Override
         public void setTimer(long timeMs, long tag) {
+            context.setTimer(timeMs, checked(tag));
+            if (deletesTimers) {
+                Timers.takeNote(context, timeMs, tag);
+            }
+        }
+
+        @Override
+        public void deleteTimer(long timeMs, long tag) {
+            if (!deletesTimers) {
+                throw Timers.undeclared();
+            }
+            Timers.delete(context, timeMs, checked(tag));
+        }
+
+        private static long checked(long tag) {
             if (tag < TimeToLive.LEAST_TAG) {
                 throw new IllegalArgumentException("timer tag " + tag + " is below TimeToLive.LEAST_TAG");
             }
-            context.setTimer(timeMs, tag);
+            return tag;
         }
 
         @Override
@@ -263,9 +271,9 @@ final class Expiring<K, I, O> implements KeyedFunction<K, I, O>, OwnTimers, Expi
 
         private <T> @Nullable T read(ExpiringCells cells, byte[] entry, Codec<T> codec) {
             Cell cell = context.get(cells.stored(), entry);
-            if (cell != null && cell.expiresMs() <= timeMs()) {
+            if (cell != null && cell.expiresMs() <= timeMs() && cell.ticket() != ExpiringCells.UNWATCHED) {
                 // Its timer was set for a longer life. A later version with that life must not bring it back.
-                context.remove(cells.stored(), entry);
+                drop(cells, entry, context);
                 return null;
             }
             return cell == null ? null : Codecs.decode(codec, cell.value());
@@ -273,6 +281,10 @@ final class Expiring<K, I, O> implements KeyedFunction<K, I, O>, OwnTimers, Expi
 
         private void write(ExpiringCells cells, byte[] entry, byte[] value) {
             long expiresMs = timeMs() + cells.lifeMs();
+            if (cells.isPage(entry)) {
+                context.put(cells.stored(), entry, new Cell(expiresMs, ExpiringCells.UNWATCHED, value));
+                return;
+            }
             Cell before = context.get(cells.stored(), entry);
             long ticket = before == null ? watch(cells, entry, expiresMs) : before.ticket();
             context.put(cells.stored(), entry, new Cell(expiresMs, ticket, value));

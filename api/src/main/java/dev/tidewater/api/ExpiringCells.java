@@ -1,7 +1,10 @@
 package dev.tidewater.api;
 
 /// How one expiring state is stored: as a map from an entry's bytes, which are none for a value state, to a [Cell].
-record ExpiringCells(MapState<byte[], Cell> stored, long lifeMs) {
+record ExpiringCells(State declared, MapState<byte[], Cell> stored, long lifeMs) {
+    /// The ticket of a page of a sorted map's index, which lasts until it is empty.
+    static final long UNWATCHED = -1;
+
     /// A value in its own codec. `ticket` names the one timer that watches it; a timer with another is left from a
     /// value that was removed.
     @SuppressWarnings("ArrayRecordComponent") // Carries bytes, and is never compared.
@@ -16,7 +19,11 @@ record ExpiringCells(MapState<byte[], Cell> stored, long lifeMs) {
         Codec<Cell> codec = isOfFirstFormat
                 ? new Stored(life.state(), "expiring after " + lifeMs + " ms", 0)
                 : new Stored(life.state(), "expiring", lifeMs);
-        return new ExpiringCells(new MapState<>(life.state().name(), Codecs.bytes(), codec), lifeMs);
+        return new ExpiringCells(life.state(), new MapState<>(life.state().name(), Codecs.bytes(), codec), lifeMs);
+    }
+
+    boolean isPage(byte[] entry) {
+        return declared instanceof SortedMapState<?, ?> sorted && !sorted.isEntry(entry);
     }
 
     /// Shows the declared state's form, so that a change to it is noticed.

@@ -1,5 +1,7 @@
 package dev.tidewater.api;
 
+import java.util.function.Consumer;
+
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -157,6 +159,24 @@ final class KeyIndex<M extends Comparable<? super M>> {
             write(number, page);
         }
         return isEmpty;
+    }
+
+    /// Removes all pages, level by level so that each level is fetched together, and shows the keys that they had.
+    void clear(Consumer<M> visitor) {
+        List<Long> level = context.get(pages, ROOT) == null ? List.of() : List.of(ROOT);
+        while (!level.isEmpty()) {
+            level.forEach(number -> context.expect(pages, number));
+            List<Long> below = new ArrayList<>();
+            for (long number : level) {
+                Page page = read(number);
+                below.addAll(page.children);
+                if (page.isLeaf()) {
+                    page.keys.forEach(key -> visitor.accept(decode(key)));
+                }
+                delete(number);
+            }
+            level = below;
+        }
     }
 
     /// How many of a page's keys are less than this one, or also equal to it.

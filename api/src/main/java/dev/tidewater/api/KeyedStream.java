@@ -1,5 +1,7 @@
 package dev.tidewater.api;
 
+import java.util.Collections;
+
 import static dev.tidewater.api.Erasure.erase;
 import static java.util.Objects.requireNonNull;
 
@@ -90,7 +92,7 @@ public final class KeyedStream<K, V> {
     /// ends it.
     public <R> KeyedStream<K, R> process(String name, KeyedFunction<K, V, R> function, TimeToLive... expiring) {
         KeyedFunction<K, V, R> whole =
-                expiring.length == 0 && !function.states().contains(Timeouts.STATE)
+                expiring.length == 0 && Collections.disjoint(function.states(), List.of(Timeouts.STATE, Timers.DELETABLE))
                         ? function
                         : new Expiring<>(function, List.of(expiring), flow.isOfFirstFormat);
         return flow.add(id -> new Node.Keyed(id, node, name, erase(whole)));
@@ -142,7 +144,20 @@ public final class KeyedStream<K, V> {
         return process(name, new FixedWindowing<>(windows, aggregate, !flow.isUnguarded(node)));
     }
 
-    /// The same, but a window that opens again goes on from its total, so each result replaces the one before.
+    /// Gives all of a key's values in each window, in the order in which they came, when it closes. A value takes
+    /// the same time however many its window has, unlike with an aggregate whose total is a list.
+    public KeyedStream<K, Windowed<List<V>>> collect(String name, Windows<V> windows, Codec<V> codec) {
+        Windows<Collecting.Arrival<V>> same = windows.holding(Collecting.Arrival::value);
+        return process(name, new Collecting<>(codec, piling -> new FixedWindowing<K, Collecting.Arrival<V>, Collecting.Pile>(same, piling, false)));
+    }
+
+    /// The same for each of a key's [#sessions].
+    public KeyedStream<K, Windowed<List<V>>> collectSessions(String name, Duration gap, Codec<V> codec) {
+        long gapMs = Durations.positiveMs("a session's gap", gap);
+        return process(name, new Collecting<>(codec, piling -> new Sessions<K, Collecting.Arrival<V>, Collecting.Pile>(gapMs, piling, false)));
+    }
+
+    /// Like [#window], but a window that opens again goes on from its total, so each result replaces the one before.
     ///
     /// @param lateness how far behind logical time a value may be, and so how long a total is kept after its end
     public <A> WithLate<K, Windowed<A>, V> runningWindow(

@@ -2,7 +2,8 @@ package dev.tidewater.api;
 
 import java.util.Map;
 
-/// A map for each key. Every entry is stored apart, so an event pays only for the entries that it touches.
+/// A map for each key. Every entry is stored apart, so an event pays only for the entries that it touches. Its
+/// entries cannot be listed or cleared, as those of a [SortedMapState] can.
 public record MapState<M, T>(String name, Codec<M> keyCodec, Codec<T> codec) implements State {
     public MapState {
         keyCodec = keyCodec.forUse(Use.KEY);

@@ -47,6 +47,15 @@ public final class SortedEntries<M extends Comparable<? super M>, T> implements 
         }
     }
 
+    public boolean isEmpty() {
+        return !iterator().hasNext();
+    }
+
+    /// Removes all entries, without reading their values.
+    public void clear() {
+        index.clear(key -> context.remove(state.stored(), key));
+    }
+
     /// All entries, from the least key upwards.
     @Override
     public Iterator<Map.Entry<M, T>> iterator() {

@@ -37,6 +37,11 @@ public final class SortedMapState<M extends Comparable<? super M>, T> implements
         return Codecs.decode(new EitherCodec<>(Codecs.bytes(), Codecs.bytes()), storedKey) instanceof Either.Left;
     }
 
+    /// Takes an entry that has expired out of the index.
+    void unlist(byte[] storedKey, Context<?, ?> context) {
+        new KeyIndex<>(pages, keyCodec(), context).remove(Codecs.decode(entries.keyCodec(), storedKey));
+    }
+
     @Override
     public String name() {
         return declared.name();

@@ -26,7 +26,9 @@ public interface StateWriter {
 
         <M extends Comparable<? super M>, T> Iterable<Map.Entry<M, T>> entries(SortedMapState<M, T> state);
 
-        /// Those that the operator's function has set.
+        <T> List<T> elements(ListState<T> state);
+
+        /// Those that the operator's function has set, and not deleted.
         List<Timer> timers();
 
         /// Those from [Context#setTimeout], which [#timers] leaves out.

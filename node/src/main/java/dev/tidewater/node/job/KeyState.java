@@ -1,5 +1,9 @@
 package dev.tidewater.node.job;
 
+import dev.tidewater.api.Timers;
+
+import dev.tidewater.api.ListState;
+
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
@@ -105,6 +109,11 @@ final class KeyState<K> implements Context<K, Void> {
             }
 
             @Override
+            public <T> List<T> elements(ListState<T> state) {
+                return view().list(state).toList();
+            }
+
+            @Override
             public List<Timer> timeouts() {
                 Set<Long> tags = values.containsKey(Timeouts.STATE.name())
                         ? entries(Timeouts.STATE).keySet()
@@ -116,7 +125,11 @@ final class KeyState<K> implements Context<K, Void> {
 
             @Override
             public List<Timer> timers() {
+                Set<Timer> deleted = values.containsKey(Timers.DELETABLE.name())
+                        ? entries(Timers.DELETABLE).keySet()
+                        : Set.of();
                 return timers.stream()
+                        .filter(timer -> !deleted.contains(timer))
                         .filter(timer -> !(operator.function() instanceof OwnTimers own && own.isOwnTimer(timer.tag())))
                         .filter(timer ->
                                 !(operator.function() instanceof ExpiringStates) || timer.tag() >= TimeToLive.LEAST_TAG)

@@ -1,5 +1,7 @@
 package dev.tidewater.node.job;
 
+import dev.tidewater.api.ListState;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.Codec;
@@ -189,7 +191,7 @@ public final class SavepointDump {
                 ? expiring.unwrap(value.state(), bytes.toArray())
                 : null;
         if (unwrapped != null) {
-            line.put("expiresMs", unwrapped.expiresMs());
+            line.put("expiresMs", unwrapped.expiresMs() == Long.MAX_VALUE ? null : unwrapped.expiresMs());
             bytes = Slice.of(unwrapped.value());
         }
         switch (state) {
@@ -203,6 +205,9 @@ public final class SavepointDump {
                         bytes,
                         sorted.stored().keyCodec(),
                         sorted.stored().codec());
+            case ListState<?> list
+            when value.entry().length() > 0 ->
+                putEntry(line, value.entry(), bytes, list.stored().keyCodec(), list.stored().codec());
             case null, default -> putEntry(line, value.entry(), bytes, null, null);
         }
     }
