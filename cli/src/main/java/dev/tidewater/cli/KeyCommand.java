@@ -2,6 +2,7 @@ package dev.tidewater.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidewater.core.coordinator.view.KeyView;
 import dev.tidewater.core.coordinator.view.TopView;
 import dev.tidewater.node.Operator;
@@ -14,7 +15,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "key", description = "Shows one key's bin, owner and value states.")
+@Command(name = "key", description = "Shows one key's bin, owner and state.")
 final class KeyCommand extends ClusterAction {
     @Parameters(paramLabel = "KEY", description = "The key, as UTF-8 text.")
     String key = "";
@@ -58,15 +59,15 @@ final class KeyCommand extends ClusterAction {
         if (view.timeMs() > 0) {
             owner += " As of " + Times.text(view.timeMs()) + ".";
         }
-        Map<String, String> values = view.values();
+        Map<String, JsonNode> values = view.values();
         if (values == null || values.isEmpty()) {
             return owner
                     + (values == null
                             ? " The owner did not answer, or is behind its input."
-                            : " The key has no value state.");
+                            : " The key has no value, list or sorted map.");
         }
         Table table = new Table("STATE", "VALUE");
-        values.forEach((name, value) -> table.row(name, value.strip().replace('\n', ' ')));
+        values.forEach((name, value) -> table.row(name, value.toString()));
         return owner + "\n" + table;
     }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.savepoint.Item;
 import dev.tidewater.core.savepoint.SavepointRun;
@@ -132,7 +133,7 @@ class SavepointsTest {
             assertThatThrownBy(() -> scene.leader().upgrade(2, "1", 0).join()).hasMessageContaining("has stopped");
             var key = scene.leader().lookup(1, "all".getBytes(UTF_8));
             scene.await(key::isDone);
-            assertThat(key.join().values()).containsEntry("keep/text", "x");
+            assertThat(key.join().values()).containsEntry("keep/text", TextNode.valueOf("x"));
             scene.await(scene.leader()
                     .drain(requireNonNull(scene.leader().owners().getLast().worker()))::isDone);
             scene.await(() -> scene.leader().status().movesPending() == 0);

@@ -1,6 +1,9 @@
 package dev.tidewater.core.bin;
 
 import dev.tidewater.api.Context;
+import dev.tidewater.api.ListState;
+import dev.tidewater.api.MapState;
+import dev.tidewater.api.SortedMapState;
 import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.graph.ExpiringStates;
@@ -8,9 +11,11 @@ import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.guard.Failure;
 import dev.tidewater.api.guard.Guard;
+import dev.tidewater.api.json.ShownJson;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /// The states of one keyed function, with the numbers that their cells' names begin with.
 final class DeclaredStates {
     private static final Duration SHOWING_TIME = Duration.ofSeconds(1);
+    private static final int MOST_SHOWN = 100;
 
     private final Node.Keyed node;
     private final State[] states;
@@ -61,7 +67,7 @@ final class DeclaredStates {
         }
     }
 
-    /// Adds the key's value states to `into`, as text.
+    /// Adds the key's states to `into`, as JSON. Nothing lists the entries of a plain map.
     void describe(Context<Object, Object> context, Map<String, String> into) {
         if (node.function() instanceof ExpiringStates expiring) {
             describe(expiring.declared(), expiring.viewOf(context), into);
@@ -72,22 +78,37 @@ final class DeclaredStates {
 
     private void describe(List<State> shown, Context<Object, Object> view, Map<String, String> into) {
         for (State state : shown) {
-            Object value = state instanceof ValueState<?> single ? view.get(single) : null;
+            Object value = switch (state) {
+                case ValueState<?> single -> view.get(single);
+                case ListState<?> list -> Excerpt.of(view.list(list));
+                case SortedMapState<?, ?> sorted -> Excerpt.of(view.map(sorted));
+                case MapState<?, ?> _ -> null;
+            };
             if (value != null) {
-                into.put(
-                        nameOf(state),
-                        value instanceof byte[] bytes ? HexFormat.of().formatHex(bytes) : textOf(value));
+                into.put(nameOf(state), textOf(value));
             }
         }
     }
 
-    /// A `toString` that does not end is no input, so nothing would keep it from restarting the worker each time.
+    /// The beginning of a list or a map.
+    private record Excerpt(List<Object> first, boolean hasMore) {
+        static @Nullable Excerpt of(Iterable<?> all) {
+            List<Object> first = new ArrayList<>();
+            Iterator<?> rest = all.iterator();
+            while (first.size() < MOST_SHOWN && rest.hasNext()) {
+                first.add(rest.next());
+            }
+            return first.isEmpty() ? null : new Excerpt(first, rest.hasNext());
+        }
+    }
+
+    /// A collection that does not end is no input, so nothing would keep it from restarting the worker each time.
     private static String textOf(Object value) {
         StringBuilder text = new StringBuilder();
-        Throwable thrown = Guard.runToShow(SHOWING_TIME, () -> text.append(value));
+        Throwable thrown = Guard.runToShow(SHOWING_TIME, () -> text.append(ShownJson.of(value)));
         if (thrown != null) {
             throw new IllegalStateException(
-                    "a value's toString failed: " + new Failure(Failure.Kind.CERTAIN, thrown).reason());
+                    "a value cannot be shown: " + new Failure(Failure.Kind.CERTAIN, thrown).reason());
         }
         return text.toString();
     }

@@ -1,5 +1,11 @@
 package dev.tidewater.core.coordinator;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.planning.Plans;
@@ -14,6 +20,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import java.util.Base64;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +29,10 @@ import java.util.function.Function;
 /// Finds where a key lives, and asks its owner for its state.
 final class Lookups {
     private static final long TIMEOUT_MS = 3_000;
+    private static final JsonMapper EXACT = JsonMapper.builder()
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS, DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+            .build();
 
     private record Asked(KeyView place, long timeMs, CompletableFuture<KeyView> answer) {}
 
@@ -75,9 +86,22 @@ final class Lookups {
                             place.bin(),
                             place.worker(),
                             place.generation(),
-                            state.values(),
+                            state.values() == null ? null : parsed(state.values()),
                             state.timeMs()));
         }
+    }
+
+    /// A value that was cut short is no JSON, and neither is an error. Those stay text.
+    private static Map<String, JsonNode> parsed(Map<String, String> texts) {
+        Map<String, JsonNode> values = new TreeMap<>();
+        texts.forEach((name, text) -> {
+            try {
+                values.put(name, EXACT.readTree(text));
+            } catch (JsonProcessingException _) {
+                values.put(name, TextNode.valueOf(text));
+            }
+        });
+        return values;
     }
 
     /// Answers without the state where the owner has been too slow.

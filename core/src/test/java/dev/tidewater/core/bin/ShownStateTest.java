@@ -5,12 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.KeyedFunction;
+import dev.tidewater.api.ListState;
+import dev.tidewater.api.SortedMapState;
 import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.guard.Guard;
 import dev.tidewater.api.guard.Hang;
 import dev.tidewater.api.guard.JobProcess;
 import dev.tidewater.core.bin.OneBin.Event;
+import java.time.Duration;
+import java.util.AbstractCollection;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
@@ -22,12 +28,27 @@ class ShownStateTest {
     private static final ValueState<Endless> LAST =
             new ValueState<>("last", Codecs.mapped(Codecs.strings(), Endless::new, Endless::value));
 
-    record Endless(String value) {
+    private static final class Endless extends AbstractCollection<String> {
+        private final String value;
+
+        Endless(String value) {
+            this.value = value;
+        }
+
+        String value() {
+            return value;
+        }
+
         @Override
-        public String toString() {
+        public Iterator<String> iterator() {
             while (true) {
                 Thread.onSpinWait();
             }
+        }
+
+        @Override
+        public int size() {
+            return 1;
         }
     }
 
@@ -44,8 +65,40 @@ class ShownStateTest {
         }
     }
 
+    private record Gatherer() implements KeyedFunction<String, String, String> {
+        static final ListState<Integer> LIST = new ListState<>("list", Codecs.ints());
+        static final SortedMapState<String, Long> MAP = new SortedMapState<>("map", Codecs.strings(), Codecs.longs());
+
+        @Override
+        public List<State> states() {
+            return List.of(LIST, MAP);
+        }
+
+        @Override
+        public void onEvent(String value, Context<String, String> context) {
+            context.list(LIST).addAll(Collections.nCopies(101, 7));
+            context.map(MAP).put(value, context.timeMs());
+        }
+    }
+
     @Test
-    void aToStringThatLoopsGivesAnErrorAndTheWorkerGoesOn() throws InterruptedException, ExecutionException {
+    void aListAndASortedMapShowTheirBeginnings() {
+        OneBin one = new OneBin(
+                0,
+                1 << 20,
+                in -> in.process("all", new Gatherer(), Gatherer.MAP.expiresAfter(Duration.ofMillis(5)))
+                        .sink("out", Codecs.strings()));
+        Event event = Event.of(1, "k", "a");
+        one.applyInTurn(event);
+
+        assertThat(one.runner.describe(one.bin, event.key(), 1))
+                .containsEntry("all/list", "{\"first\":[7" + ",7".repeat(99) + "],\"hasMore\":true}")
+                .containsEntry("all/map", "{\"first\":[{\"key\":\"a\",\"value\":1}],\"hasMore\":false}");
+        assertThat(one.runner.describe(one.bin, event.key(), 6)).containsOnlyKeys("all/list");
+    }
+
+    @Test
+    void aCollectionThatLoopsGivesAnErrorAndTheWorkerGoesOn() throws InterruptedException, ExecutionException {
         FutureTask<Boolean> writer = new FutureTask<>(ShownStateTest::showBetweenTwoEvents, true);
         Thread.ofPlatform().start(writer);
         writer.get();

@@ -207,7 +207,7 @@ class UpgradedStateTest {
         kept.applyInTurn(event);
         kept.upgrade(2, 5, Remembering.forMs(30));
 
-        assertThat(kept.runner.describe(kept.bin, event.key(), 30)).containsValue("at the depot");
+        assertThat(kept.runner.describe(kept.bin, event.key(), 30)).containsValue("\"at the depot\"");
         assertThat(kept.runner.describe(kept.bin, event.key(), 31)).isEmpty();
     }
 }

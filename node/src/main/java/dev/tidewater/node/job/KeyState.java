@@ -1,12 +1,9 @@
 package dev.tidewater.node.job;
 
-import dev.tidewater.api.Timers;
-
-import dev.tidewater.api.ListState;
-
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
+import dev.tidewater.api.ListState;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.SortedMapState;
 import dev.tidewater.api.State;
@@ -15,6 +12,7 @@ import dev.tidewater.api.StateWriter.Timer;
 import dev.tidewater.api.TableView;
 import dev.tidewater.api.TimeToLive;
 import dev.tidewater.api.Timeouts;
+import dev.tidewater.api.Timers;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.graph.ExpiringStates;
 import dev.tidewater.api.graph.Graph;

@@ -1,11 +1,10 @@
 package dev.tidewater.node.job;
 
-import dev.tidewater.api.ListState;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
+import dev.tidewater.api.ListState;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.SortedMapState;
 import dev.tidewater.api.State;
@@ -14,6 +13,7 @@ import dev.tidewater.api.graph.ExpiringStates;
 import dev.tidewater.api.graph.FixedWindows;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.api.json.ShownJson;
 import dev.tidewater.api.registry.SchemaAwaited;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Layout;
@@ -207,7 +207,12 @@ public final class SavepointDump {
                         sorted.stored().codec());
             case ListState<?> list
             when value.entry().length() > 0 ->
-                putEntry(line, value.entry(), bytes, list.stored().keyCodec(), list.stored().codec());
+                putEntry(
+                        line,
+                        value.entry(),
+                        bytes,
+                        list.stored().keyCodec(),
+                        list.stored().codec());
             case null, default -> putEntry(line, value.entry(), bytes, null, null);
         }
     }
@@ -227,11 +232,14 @@ public final class SavepointDump {
     private void put(Map<String, @Nullable Object> line, String field, Slice bytes, @Nullable Codec<?> codec) {
         if (codec != null && !bytes.isNull()) {
             try {
-                line.put(
-                        field,
-                        JobEnvironment.callWith(
-                                requireNonNull(layout).graph().loader(),
-                                () -> textOf(Codecs.decode(codec, bytes.toArray()))));
+                JobEnvironment.callWith(requireNonNull(layout).graph().loader(), () -> {
+                    Object value = Codecs.decode(codec, bytes.toArray());
+                    line.put(field, textOf(value));
+                    if (field.equals("value")) {
+                        line.put("valueJson", ShownJson.of(value));
+                    }
+                    return value;
+                });
             } catch (RuntimeException | SchemaAwaited e) {
                 line.put(field + "Error", e.toString());
             }

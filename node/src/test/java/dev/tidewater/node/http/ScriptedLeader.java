@@ -1,5 +1,6 @@
 package dev.tidewater.node.http;
 
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.tidewater.core.coordinator.view.BridgeView;
 import dev.tidewater.core.coordinator.view.CountsView;
 import dev.tidewater.core.coordinator.view.KeyView;
@@ -199,7 +200,7 @@ final class ScriptedLeader {
                 77,
                 "worker-1",
                 9,
-                Map.of(usersText, call.query().get("key")),
+                Map.of(usersText, TextNode.valueOf(call.query().get("key"))),
                 NOW_MS);
     }
 

@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.view;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /// @param bin its number within the stage
 /// @param worker null while the bin has no owner
 /// @param generation of the owner's tenure, or 0
-/// @param values each value state as text, or null if the owner did not answer or is behind
+/// @param values each state, or null if the owner did not answer or is behind
 /// @param timeMs the values reflect all input before this logical time; 0 if it is not known
 public record KeyView(
         int stage,
@@ -16,5 +17,5 @@ public record KeyView(
         int bin,
         @Nullable String worker,
         int generation,
-        @Nullable Map<String, String> values,
+        @Nullable Map<String, JsonNode> values,
         long timeMs) {}
