@@ -1,13 +1,12 @@
 package dev.tidewater.api;
 
-import java.util.IdentityHashMap;
-
 import dev.tidewater.api.graph.Rules;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.LocalTime;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.avro.Conversion;
@@ -142,7 +141,8 @@ final class AvroWriter<T> extends SpecificDatumWriter<T> {
         if (plain != null && branches.size() == 2) {
             // Most unions are a type and null, and Avro finds a branch by its name.
             for (int i = 0; i < 2; i++) {
-                if (branches.get(i).getType() == plain && (datum == null || branches.get(1 - i).getType() == Schema.Type.NULL)) {
+                if (branches.get(i).getType() == plain
+                        && (datum == null || branches.get(1 - i).getType() == Schema.Type.NULL)) {
                     return i;
                 }
             }

@@ -14,7 +14,10 @@ import java.util.stream.Stream;
 /// values. Older ones lie in pages, which are written once and read once, so the whole takes linear time.
 ///
 /// @param <W> the wrapped operator's class
-final class Collecting<K, V, W extends KeyedFunction<K, Collecting.Arrival<V>, Windowed<Collecting.Pile>> & Settled & OwnTimers>
+final class Collecting<
+                K,
+                V,
+                W extends KeyedFunction<K, Collecting.Arrival<V>, Windowed<Collecting.Pile>> & Settled & OwnTimers>
         implements KeyedFunction<K, V, Windowed<List<V>>>, Settled, OwnTimers {
     /// Each value rewrites up to this much, and each page costs a cell.
     private static final int PAGE_BYTES = 1_024;
@@ -44,7 +47,8 @@ final class Collecting<K, V, W extends KeyedFunction<K, Collecting.Arrival<V>, W
         this.values = Codecs.listOf(codec).forUse(Use.STORED);
         Codec<Pile> totals = Codecs.mapped(
                 Stamped.codec(Stamped.codec(new Undecoded(values))),
-                stored -> new Pile(stored.stamp(), stored.value().stamp(), stored.value().value()),
+                stored -> new Pile(
+                        stored.stamp(), stored.value().stamp(), stored.value().value()),
                 pile -> new Stamped<>(pile.ticket, new Stamped<>(pile.pages, pile.tail)));
         this.windowing = operator.apply(new Aggregate<>(totals, first -> add(EMPTY, first), this::add));
     }

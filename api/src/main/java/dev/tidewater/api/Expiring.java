@@ -59,7 +59,8 @@ final class Expiring<K, I, O> implements KeyedFunction<K, I, O>, OwnTimers, Expi
             return null;
         }
         Cell cell = Codecs.decode(cells.stored().codec(), stored);
-        return new Unwrapped(cell.value(), cell.ticket() == ExpiringCells.UNWATCHED ? Long.MAX_VALUE : cell.expiresMs());
+        return new Unwrapped(
+                cell.value(), cell.ticket() == ExpiringCells.UNWATCHED ? Long.MAX_VALUE : cell.expiresMs());
     }
 
     @Override

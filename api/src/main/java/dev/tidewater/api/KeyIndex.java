@@ -1,11 +1,10 @@
 package dev.tidewater.api;
 
-import java.util.function.Consumer;
-
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// The keys of a [SortedMapState] in order, as a B+ tree whose pages are entries of state.

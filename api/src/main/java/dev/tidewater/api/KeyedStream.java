@@ -1,7 +1,5 @@
 package dev.tidewater.api;
 
-import java.util.Collections;
-
 import static dev.tidewater.api.Erasure.erase;
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +8,7 @@ import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.graph.Rules;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -91,11 +90,23 @@ public final class KeyedStream<K, V> {
     /// Applies a stateful function. Its state is stored under `name`, and lasts until it is removed or `expiring`
     /// ends it.
     public <R> KeyedStream<K, R> process(String name, KeyedFunction<K, V, R> function, TimeToLive... expiring) {
-        KeyedFunction<K, V, R> whole =
-                expiring.length == 0 && Collections.disjoint(function.states(), List.of(Timeouts.STATE, Timers.DELETABLE))
-                        ? function
-                        : new Expiring<>(function, List.of(expiring), flow.isOfFirstFormat);
+        if (isSince070(function, List.of(expiring)) && Rules.ofCaller() < Rules.SEVENTH) {
+            throw new IllegalArgumentException(
+                    "operator '%s' keeps state that nodes before 0.7.0 cannot. Try again once all nodes run this release"
+                            .formatted(name));
+        }
+        KeyedFunction<K, V, R> whole = expiring.length == 0
+                        && Collections.disjoint(function.states(), List.of(Timeouts.STATE, Timers.DELETABLE))
+                ? function
+                : new Expiring<>(function, List.of(expiring), flow.isOfFirstFormat);
         return flow.add(id -> new Node.Keyed(id, node, name, erase(whole)));
+    }
+
+    private static boolean isSince070(KeyedFunction<?, ?, ?> function, List<TimeToLive> lives) {
+        return function instanceof Collecting
+                || function.states().stream()
+                        .anyMatch(state -> state instanceof ListState || Timers.DELETABLE.equals(state))
+                || lives.stream().anyMatch(life -> life.state() instanceof SortedMapState);
     }
 
     /// Replaces each value, given a shared table or a view of one as it is at the value's time.
@@ -148,13 +159,21 @@ public final class KeyedStream<K, V> {
     /// the same time however many its window has, unlike with an aggregate whose total is a list.
     public KeyedStream<K, Windowed<List<V>>> collect(String name, Windows<V> windows, Codec<V> codec) {
         Windows<Collecting.Arrival<V>> same = windows.holding(Collecting.Arrival::value);
-        return process(name, new Collecting<>(codec, piling -> new FixedWindowing<K, Collecting.Arrival<V>, Collecting.Pile>(same, piling, false)));
+        return process(
+                name,
+                new Collecting<>(
+                        codec,
+                        piling -> new FixedWindowing<K, Collecting.Arrival<V>, Collecting.Pile>(same, piling, false)));
     }
 
     /// The same for each of a key's [#sessions].
     public KeyedStream<K, Windowed<List<V>>> collectSessions(String name, Duration gap, Codec<V> codec) {
         long gapMs = Durations.positiveMs("a session's gap", gap);
-        return process(name, new Collecting<>(codec, piling -> new Sessions<K, Collecting.Arrival<V>, Collecting.Pile>(gapMs, piling, false)));
+        return process(
+                name,
+                new Collecting<>(
+                        codec,
+                        piling -> new Sessions<K, Collecting.Arrival<V>, Collecting.Pile>(gapMs, piling, false)));
     }
 
     /// Like [#window], but a window that opens again goes on from its total, so each result replaces the one before.

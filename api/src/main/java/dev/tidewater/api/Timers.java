@@ -38,6 +38,7 @@ public final class Timers {
     }
 
     static IllegalArgumentException undeclared() {
-        return new IllegalArgumentException("a function that deletes timers must list Timers.DELETABLE in its states()");
+        return new IllegalArgumentException(
+                "a function that deletes timers must list Timers.DELETABLE in its states()");
     }
 }

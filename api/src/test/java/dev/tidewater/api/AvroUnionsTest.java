@@ -1,30 +1,22 @@
 package dev.tidewater.api;
 
-import org.apache.avro.util.RandomData;
-
-import org.apache.avro.io.EncoderFactory;
-
-import org.apache.avro.generic.GenericDatumWriter;
-
-import org.apache.avro.generic.GenericRecord;
-
-import org.apache.avro.SchemaBuilder;
-
-import java.util.List;
-
-import java.io.ByteArrayOutputStream;
-
-import java.io.IOException;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.tidewater.api.graph.Rules;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.time.LocalTime;
+import java.util.List;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
+import org.apache.avro.SchemaBuilder;
 import org.apache.avro.data.TimeConversions;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.io.EncoderFactory;
 import org.apache.avro.specific.SpecificData;
+import org.apache.avro.util.RandomData;
 import org.junit.jupiter.api.Test;
 
 class AvroUnionsTest {
@@ -49,7 +41,9 @@ class AvroUnionsTest {
             Schema one = new Schema.Parser().parse('"' + name + '"');
             fields.name(name + "0").type(one).noDefault();
             fields.name(name + "1").type(Schema.createUnion(none, one)).noDefault();
-            fields.name(name + "2").type(Schema.createArray(Schema.createUnion(one, none))).noDefault();
+            fields.name(name + "2")
+                    .type(Schema.createArray(Schema.createUnion(one, none)))
+                    .noDefault();
         }
         Schema schema = fields.endRecord();
         Codec<GenericRecord> codec = Codecs.avro(schema);

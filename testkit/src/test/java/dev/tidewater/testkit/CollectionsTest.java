@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.Elements;
+import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.ListState;
 import dev.tidewater.api.SortedEntries;
@@ -16,6 +17,7 @@ import dev.tidewater.api.TimeToLive;
 import dev.tidewater.api.Timeouts;
 import dev.tidewater.api.Timers;
 import dev.tidewater.api.Windows;
+import dev.tidewater.api.graph.Rules;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -55,7 +57,8 @@ class CollectionsTest {
             case "first" -> context.emit(list.isEmpty() ? "none" : list.getFirst() + " " + list.removeFirst());
             case "last" -> context.emit(list.isEmpty() ? "none" : list.getLast() + " " + list.removeLast());
             case "clear" -> list.clear();
-            default -> context.emit(list.size() + " " + list.toList() + (list.isEmpty() ? "" : list.get(list.size() / 2)));
+            default ->
+                context.emit(list.size() + " " + list.toList() + (list.isEmpty() ? "" : list.get(list.size() / 2)));
         }
     }
 
@@ -68,13 +71,19 @@ class CollectionsTest {
             long goneMs = nowMs - lifeMs;
             model.removeIf(addedMs -> addedMs <= goneMs);
             int draw = random.nextInt(200);
-            String command = draw < 140 ? "add" : draw < 160 ? "first" : draw < 180 ? "last" : draw < 199 ? "show" : "clear";
+            String command =
+                    draw < 140 ? "add" : draw < 160 ? "first" : draw < 180 ? "last" : draw < 199 ? "show" : "clear";
             Jobs.sendAt(tester, nowMs, command);
             switch (command) {
                 case "add" -> model.add(nowMs);
                 case "clear" -> model.clear();
-                case "show" -> expected.add("%d %s%s@%d".formatted(
-                        model.size(), model, model.isEmpty() ? "" : List.copyOf(model).get(model.size() / 2), nowMs));
+                case "show" ->
+                    expected.add("%d %s%s@%d"
+                            .formatted(
+                                    model.size(),
+                                    model,
+                                    model.isEmpty() ? "" : List.copyOf(model).get(model.size() / 2),
+                                    nowMs));
                 default -> {
                     Long taken = command.equals("first") ? model.pollFirst() : model.pollLast();
                     expected.add((taken == null ? "none" : taken + " " + taken) + "@" + nowMs);
@@ -174,7 +183,8 @@ class CollectionsTest {
 
     @Test
     void aTimerFiresIfItWasSetAfterItWasLastDeleted() {
-        JobTester tester = Jobs.tester(in -> in.process("f", Jobs.function(CollectionsTest::useTimers, Timers.DELETABLE)));
+        JobTester tester =
+                Jobs.tester(in -> in.process("f", Jobs.function(CollectionsTest::useTimers, Timers.DELETABLE)));
         TreeSet<List<Long>> model = new TreeSet<>(
                 Comparator.<List<Long>, Long>comparing(List::getFirst).thenComparing(List::getLast));
         for (long nowMs = 1; nowMs < 2_020; nowMs++) {
@@ -196,11 +206,12 @@ class CollectionsTest {
 
     @Test
     void deletingATimerSparesATimeoutAndNeedsItsState() {
-        JobTester tester = Jobs.tester(in -> in.process("f", Jobs.function(CollectionsTest::useTimers, Timeouts.STATE)));
+        JobTester tester =
+                Jobs.tester(in -> in.process("f", Jobs.function(CollectionsTest::useTimers, Timeouts.STATE)));
         List.of("timeout 9 1", "set 9 1", "set 9 2", "delete 9 2").forEach(command -> tester.send("in", "k", command));
         assertThat(tester.rejects()).singleElement().asString().contains("Timers.DELETABLE");
-        tester.upgrade(() -> Jobs.pipe(in ->
-                in.process("f", Jobs.function(CollectionsTest::useTimers, Timeouts.STATE, Timers.DELETABLE))));
+        tester.upgrade(() -> Jobs.pipe(
+                in -> in.process("f", Jobs.function(CollectionsTest::useTimers, Timeouts.STATE, Timers.DELETABLE))));
         Jobs.sendAt(tester, 5, "delete 9 1");
         tester.advanceTo(10);
         assertThat(Jobs.seen(tester, "out")).containsExactly("timer1@9", "timer2@9");
@@ -212,8 +223,12 @@ class CollectionsTest {
                 .byOwnTime(value -> Long.parseLong(value.strip()), Duration.ofMillis(50));
         JobTester tester = Defined.tester(flow -> {
             var in = flow.source("in", TEXT, TEXT);
-            in.collect("windows", sliding, TEXT).map(all -> all.startMs() + "" + all.value()).sink("windows", TEXT);
-            in.collectSessions("sessions", Duration.ofMillis(20), TEXT).map(all -> all.value().toString()).sink("sessions", TEXT);
+            in.collect("windows", sliding, TEXT)
+                    .map(all -> all.startMs() + "" + all.value())
+                    .sink("windows", TEXT);
+            in.collectSessions("sessions", Duration.ofMillis(20), TEXT)
+                    .map(all -> all.value().toString())
+                    .sink("sessions", TEXT);
         });
         Map<Long, List<String>> windows = new TreeMap<>();
         List<List<String>> sessions = new ArrayList<>();
@@ -256,6 +271,13 @@ class CollectionsTest {
         assertThat(reads.get()).as("JobTester repeats each call").isLessThan(5 * 5_000);
     }
 
+    @Test
+    void aClusterWithEarlierNodesIsRefusedAList() {
+        Job job = jobOf(CollectionsTest::useList, LIST, FOR_GOOD);
+        assertThatThrownBy(() -> Rules.during(Rules.SIXTH, () -> Flow.graphOf(job, Map.of())))
+                .hasMessageContaining("before 0.7.0");
+    }
+
     record Before(long number) {}
 
     record After(String number) {}
@@ -264,9 +286,10 @@ class CollectionsTest {
     void anUpgradeNoticesAnotherClassOfCollectedValues() {
         Windows<Before> before = Windows.tumbling(Duration.ofSeconds(1));
         Windows<After> after = Windows.tumbling(Duration.ofSeconds(1));
-        JobTester tester = Jobs.tester(in -> in.map(_ -> new Before(1)).collect("all", before, Codecs.json(Before.class)));
-        assertThatThrownBy(() -> tester.upgrade(
-                        () -> Jobs.pipe(in -> in.map(After::new).collect("all", after, Codecs.json(After.class)))))
+        JobTester tester =
+                Jobs.tester(in -> in.map(_ -> new Before(1)).collect("all", before, Codecs.json(Before.class)));
+        assertThatThrownBy(() -> tester.upgrade(() ->
+                        Jobs.pipe(in -> in.map(After::new).collect("all", after, Codecs.json(After.class)))))
                 .hasMessageContaining("number");
     }
 }

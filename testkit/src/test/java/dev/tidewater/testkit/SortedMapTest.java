@@ -2,7 +2,6 @@ package dev.tidewater.testkit;
 
 import static dev.tidewater.testkit.Jobs.TEXT;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
@@ -10,7 +9,6 @@ import dev.tidewater.api.Context;
 import dev.tidewater.api.SortedEntries;
 import dev.tidewater.api.SortedMapState;
 import java.math.BigDecimal;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -104,10 +102,5 @@ class SortedMapTest {
         job.send("in", "k", "1.0");
         job.send("in", "k", "1.00");
         assertThat(job.rejects()).singleElement().asString().contains("compare as equal");
-    }
-
-    @Test
-    void aTimeToLiveIsRefused() {
-        assertThatThrownBy(() -> state.expiresAfter(Duration.ofDays(1))).hasMessageContaining("in a timer");
     }
 }

@@ -1,11 +1,5 @@
 package dev.tidewater.api.fields;
 
-import java.lang.classfile.instruction.FieldInstruction;
-
-import java.lang.reflect.RecordComponent;
-
-import java.util.ArrayList;
-
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -15,11 +9,14 @@ import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.ConstantInstruction;
+import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LoadInstruction;
 import java.lang.classfile.instruction.StoreInstruction;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -36,8 +33,7 @@ public final class ClassFiles {
                 + Arrays.stream(types, 0, parameter)
                         .mapToInt(type -> TypeKind.from(type).slotSize())
                         .sum();
-        List<CodeElement> body = bodyOf(constructor)
-                .stream()
+        List<CodeElement> body = bodyOf(constructor).stream()
                 .filter(element -> element instanceof Instruction && !(element instanceof ConstantInstruction))
                 .toList();
         return !body.isEmpty()
@@ -70,7 +66,8 @@ public final class ClassFiles {
         return bodyOf(
                 constructor.getDeclaringClass(),
                 "<init>",
-                MethodType.methodType(void.class, constructor.getParameterTypes()).toMethodDescriptorString());
+                MethodType.methodType(void.class, constructor.getParameterTypes())
+                        .toMethodDescriptorString());
     }
 
     private static boolean isOnlyKept(List<CodeElement> body, int at, int slot) {

@@ -1,7 +1,5 @@
 package dev.tidewater.api.fields;
 
-import java.util.ArrayDeque;
-
 import com.fasterxml.jackson.databind.JavaType;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Form;
@@ -9,6 +7,7 @@ import dev.tidewater.api.Nesting;
 import dev.tidewater.api.graph.Rules;
 import java.lang.reflect.Constructor;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -161,7 +160,9 @@ record ContainerStorer(
 
     @Override
     public boolean isFaithful(Set<Slot> seen) {
-        return own == null && (List.class.isAssignableFrom(declared) || declared == ArrayDeque.class) && keys.isFaithful(seen);
+        return own == null
+                && (List.class.isAssignableFrom(declared) || declared == ArrayDeque.class)
+                && keys.isFaithful(seen);
     }
 
     @Override

@@ -182,7 +182,9 @@ final class ObjectStorer implements Storer {
                 fillAbsent(object, arguments);
             }
             for (int i = 0; i < count; i++) {
-                Member member = i < names.length && Wire.passes(in, names[i]) ? inOrder[i] : Storers.known(members, Wire.text(in));
+                Member member = i < names.length && Wire.passes(in, names[i])
+                        ? inOrder[i]
+                        : Storers.known(members, Wire.text(in));
                 member.set(object, arguments, member.slot.read(in, inside));
             }
         } catch (IllegalAccessException e) {
@@ -203,7 +205,9 @@ final class ObjectStorer implements Storer {
 
     @Override
     public boolean isFaithful(Set<Slot> seen) {
-        return dropped.isEmpty() && (!type.isRecord() || ClassFiles.isImplicit(constructor)) && members.values().stream().allMatch(member -> member.slot.isFaithful(seen));
+        return dropped.isEmpty()
+                && (!type.isRecord() || ClassFiles.isImplicit(constructor))
+                && members.values().stream().allMatch(member -> member.slot.isFaithful(seen));
     }
 
     @Override

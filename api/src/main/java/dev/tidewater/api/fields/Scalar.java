@@ -151,7 +151,9 @@ record Scalar(Class<?> declared, BiConsumer<Object, ByteWriter> writer, Function
 
     @Override
     public boolean isFaithful(Set<Slot> seen) {
-        return methodType(declared).unwrap().returnType().isPrimitive() || declared == String.class || declared == byte[].class;
+        return methodType(declared).unwrap().returnType().isPrimitive()
+                || declared == String.class
+                || declared == byte[].class;
     }
 
     @Override

@@ -1,9 +1,8 @@
 package dev.tidewater.api.fields;
 
-import java.util.Arrays;
-
 import dev.tidewater.api.ByteWriter;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /// Reads and writes varints, and text as one varint for each `char`, which keeps half of a surrogate pair too.
 final class Wire {
