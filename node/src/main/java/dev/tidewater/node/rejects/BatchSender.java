@@ -29,9 +29,6 @@ import org.apache.kafka.common.KafkaException;
 /// Appends inputs to their lanes exactly once, the way that an owner writes its output: it announces each batch, and a
 /// later run fences it and looks for what has arrived. To the job they are a producer's records. Its calls block.
 final class BatchSender implements AutoCloseable {
-    /// It holds the name of the record's batch, a slash, and its place in its part.
-    static final String HEADER = "tidewater.retry";
-
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     record Input(Place reject, Slice key, Slice value) {}
@@ -73,7 +70,7 @@ final class BatchSender implements AutoCloseable {
         CompletableFuture<Long> fence = log.fence(lane, batch.producer());
         await("a fence in " + lane, fence::isDone);
         long start = topics.startOffsets(lane.topic()).get(lane.index());
-        byte[] name = HEADER.getBytes(UTF_8);
+        byte[] name = RejectRetry.HEADER.getBytes(UTF_8);
         String prefix = batch.name() + "/";
         int[] count = {0};
         reader.read(lane, Math.min(Math.max(start, part.from()), fence.join()), fence.join(), record -> {
@@ -114,7 +111,7 @@ final class BatchSender implements AutoCloseable {
         inputs.forEach((lane, its) -> {
             Appender appender = appenders.computeIfAbsent(lane, this::appenderOf);
             for (int i = 0; i < its.size(); i++) {
-                Header mark = new Header(HEADER, Slice.of((batch.name() + "/" + i).getBytes(UTF_8)));
+                Header mark = new Header(RejectRetry.HEADER, Slice.of((batch.name() + "/" + i).getBytes(UTF_8)));
                 appender.append(its.get(i).key(), its.get(i).value(), mark);
             }
         });

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.core.coordinator.view.SavepointsView;
 import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.core.input.RejectSorter;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.logbook.Loss;
 import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.kafka.BlockingLog;
@@ -23,13 +25,17 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// One run of `tidewater rejects retry`. It goes through the rejects that are there when it starts.
 public final class RejectRetry {
-    /// A batch's announcement takes about 25 bytes for each record.
+    /// Marks what it sends, with the name of the record's batch, a slash, and its place in its part.
+    public static final String HEADER = "tidewater.retry";
+
+    /// A batch's announcement takes about 45 bytes for each record.
     private static final int MOST_RECORDS = 10_000;
 
     private static final long MOST_BYTES = 16 << 20;
@@ -153,11 +159,12 @@ public final class RejectRetry {
         String rejects = cluster.layout().graph().rejectsTopic();
         List<Long> ends = topics.endOffsets(rejects);
         List<Long> starts = topics.startOffsets(rejects);
+        Set<Long> sentBeforeLoss = book.printsThrough(sorter.lossMs());
         try (BlockingLog reader = new BlockingLog(topics)) {
             for (int index = 0; index < ends.size(); index++) {
                 int partition = index;
                 reader.read(new Partition(rejects, index), starts.get(index), ends.get(index), reject -> {
-                    sort(partition, reject);
+                    sort(partition, reject, sentBeforeLoss);
                     if (batchRecords >= MOST_RECORDS || batchBytes >= MOST_BYTES) {
                         flush(sender);
                     }
@@ -168,7 +175,8 @@ public final class RejectRetry {
         return new Outcome(sent, earlier, left);
     }
 
-    private void sort(int partition, LogRecord reject) {
+    /// @param sentBeforeLoss a bridge that copies their originals again may give them a later time
+    private void sort(int partition, LogRecord reject, Set<Long> sentBeforeLoss) {
         OutputPosition position = OutputPosition.of(reject);
         Slice header = reject.header(REASON);
         String reason = header == null || header.isNull() ? "" : new String(header.toArray(), UTF_8);
@@ -179,8 +187,10 @@ public final class RejectRetry {
         if (choice.input() != null && !choice.input().equals(input)) {
             return;
         }
-        Place place = new Place(partition, reject.offset(), reject.timestampMs());
-        String obstacle = sorter.obstacleTo(reject, position, reason);
+        Place place = new Place(partition, reject.offset(), reject.timestampMs(), printOf(reject));
+        String obstacle = sentBeforeLoss.contains(place.print())
+                ? RejectSorter.BEFORE_LOSS
+                : sorter.obstacleTo(reject, position, reason);
         if (book.hasSent(place)) {
             earlier++;
         } else if (obstacle != null) {
@@ -195,6 +205,14 @@ public final class RejectRetry {
             batchRecords++;
             batchBytes += reject.key().length() + reject.value().length();
         }
+    }
+
+    private static long printOf(LogRecord reject) {
+        return hashOf(reject.key()) << Integer.SIZE | hashOf(reject.value());
+    }
+
+    private static long hashOf(Slice bytes) {
+        return bytes.isNull() ? 0 : Integer.toUnsignedLong(KeyHash.of(bytes.array(), bytes.offset(), bytes.length()));
     }
 
     private void flush(Consumer<Map<Partition, List<Input>>> sender) {

@@ -10,11 +10,11 @@ import dev.tidewater.node.rejects.RetryEntry.Settled;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/// Which of a job's rejects have been sent again. Only the entries of the run that began last count, so a run acts on
-/// its
-/// own entry only after reading it back. At most one batch is open. Its calls block.
+/// Which of a job's rejects have been sent again. Only the entries of the run that began last count, so a run acts
+/// on its own entry only after reading it back. At most one batch is open. Its calls block.
 final class RetryBook {
     private final BlockingLog log;
     private final Partition partition;
@@ -71,6 +71,14 @@ final class RetryBook {
 
     boolean hasSent(Place reject) {
         return sent.contains(reject);
+    }
+
+    /// The prints of the rejects that have been sent, and were made by a time.
+    Set<Long> printsThrough(long stampMs) {
+        return sent.stream()
+                .filter(place -> place.stampMs() <= stampMs)
+                .map(Place::print)
+                .collect(Collectors.toSet());
     }
 
     Optional<Batch> open() {

@@ -15,8 +15,10 @@ sealed interface RetryEntry {
     String run();
 
     /// A record of the rejects. Its stamp tells it from another at an offset that Kafka has used again.
+    ///
+    /// @param print a hash of its key and value
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    record Place(int partition, long offset, long stampMs) {}
+    record Place(int partition, long offset, long stampMs, long print) {}
 
     /// The rejects that go to one lane, in order.
     ///

@@ -89,7 +89,7 @@ class BatchSenderTest {
         Map<Partition, List<Input>> unsent(int count) {
             Map<Partition, List<Input>> inputs = new LinkedHashMap<>();
             for (int i = 0; i < count; i++) {
-                Place place = new Place(0, i, 7);
+                Place place = new Place(0, i, 7, 0);
                 Slice bytes = Slice.of(Integer.toString(i).getBytes(UTF_8));
                 if (!book.hasSent(place)) {
                     inputs.computeIfAbsent(new Partition(topic, i % 2), _ -> new ArrayList<>())

@@ -1,4 +1,4 @@
-package dev.tidewater.node.rejects;
+package dev.tidewater.core.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -68,7 +68,7 @@ class RejectSorterTest {
                 .findFirst()
                 .orElseThrow()
                 .index();
-        return new OutputPosition(stage, 0, 1, 0, 0, 0, incarnation);
+        return new OutputPosition(stage, 0, 1, 0, LOSS_MS + 1, 0, incarnation);
     }
 
     @ParameterizedTest
@@ -91,6 +91,14 @@ class RejectSorterTest {
                 .obstacleTo(new Reject(0, stampMs, sized(key), sized(value)), in(topic, incarnation), "" + reason);
 
         assertThat(String.valueOf(found)).contains(String.valueOf(obstacle));
+    }
+
+    @Test
+    void aRejectThatTheReplayAfterALossHasMadeAgainIsLeft() {
+        OutputPosition remade = new OutputPosition(in("in", 2).stage(), 0, 1, 0, LOSS_MS, 0, 2);
+
+        assertThat(new RejectSorter(LAYOUT, 2, LOSS_MS).obstacleTo(new Reject(0, 900, sized(1), sized(1)), remade, ""))
+                .isEqualTo(RejectSorter.BEFORE_LOSS);
     }
 
     @Test

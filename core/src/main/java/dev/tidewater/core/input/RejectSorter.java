@@ -1,4 +1,4 @@
-package dev.tidewater.node.rejects;
+package dev.tidewater.core.input;
 
 import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.api.graph.Graph;
@@ -16,13 +16,16 @@ import org.jspecify.annotations.Nullable;
 /// @param layout that of the job's newest version
 /// @param firstIncarnation rejects of an earlier one are those of the job that a restore has replaced
 /// @param lossMs when a loss in Kafka was last accepted, or 0
-record RejectSorter(Layout layout, int firstIncarnation, long lossMs) {
+public record RejectSorter(Layout layout, int firstIncarnation, long lossMs) {
+    public static final String BEFORE_LOSS =
+            "their input is from before a loss in Kafka was accepted, and they may no longer stand";
+
     /// Reasons are output, so their texts do not change.
     private static final String FOREIGN_COPY = "the record is the copy of a misplaced event, made for another job";
 
     /// The topic that the job's code names for a reject's stage, or null unless that reads one.
     @Nullable
-    String inputOf(OutputPosition position) {
+    public String inputOf(OutputPosition position) {
         Node.Source source = sourceOf(position);
         return source == null ? null : Objects.requireNonNullElse(source.bridgedTopic(), source.topic());
     }
@@ -38,12 +41,13 @@ record RejectSorter(Layout layout, int firstIncarnation, long lossMs) {
 
     /// Why it cannot be sent again, or null.
     @Nullable
-    String obstacleTo(LogRecord reject, OutputPosition position, String reason) {
+    public String obstacleTo(LogRecord reject, OutputPosition position, String reason) {
         if (Math.max(position.incarnation(), 1) < firstIncarnation) {
             return "they are from before the job was restored";
         }
-        if (reject.timestampMs() <= lossMs) {
-            return "they are from before a loss in Kafka was accepted, and may no longer stand";
+        // The replay after a loss makes rejects again, and the records that were sent for them may have survived.
+        if (Math.min(reject.timestampMs(), position.timeMs()) <= lossMs) {
+            return BEFORE_LOSS;
         }
         Node.Source source = sourceOf(position);
         if (source == null) {
@@ -67,7 +71,7 @@ record RejectSorter(Layout layout, int firstIncarnation, long lossMs) {
     }
 
     /// Where a producer with Java's partitioner would put it. For a bridge, that is among its copies.
-    Partition laneOf(LogRecord reject, OutputPosition position) {
+    public Partition laneOf(LogRecord reject, OutputPosition position) {
         Stage stage = layout.stage(position.stage());
         return stage.partition((reject.keyHash() & Integer.MAX_VALUE) % stage.partitions());
     }
