@@ -5,7 +5,7 @@ import static dev.tidewater.sim.world.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.node.IntNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.KeyHash;
@@ -188,7 +188,7 @@ class StraysTest {
             var answer = scene.leader().lookup(0, key);
             scene.await(answer::isDone);
 
-            assertThat(answer.join().values()).containsValue(IntNode.valueOf(2));
+            assertThat(answer.join().values()).containsValue(TextNode.valueOf("2"));
         }
     }
 

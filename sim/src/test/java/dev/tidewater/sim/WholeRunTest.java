@@ -1,5 +1,7 @@
 package dev.tidewater.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidewater.sim.whole.Event;
 import dev.tidewater.sim.whole.WholeRun;
 import dev.tidewater.testing.KnownBug;
@@ -25,6 +27,16 @@ class WholeRunTest {
                         Stream.of(events.split(" ")).map(Event::valueOf).toList(),
                         null)
                 .run();
+    }
+
+    @Test
+    void listsAndRetriedRejectsGoThroughEverything() {
+        WholeRun run = new WholeRun(
+                WholeRun.FIRST_SEED + 3,
+                List.of(Event.MOVES, Event.UPGRADE, Event.RESIZE, Event.LOSS, Event.RESTORE),
+                null);
+        run.run();
+        assertThat(run.retried()).isPositive();
     }
 
     @Test

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Shows a record from the middle of a buffer that is overwritten afterwards, so that code which keeps a slice for
 /// too long, or ignores its offset, gets wrong bytes.
-final class RecordView implements LogRecord {
+public final class RecordView implements LogRecord {
     private static final byte JUNK = 0x5a;
 
     private final ByteWriter buffer = new ByteWriter();
@@ -22,7 +22,7 @@ final class RecordView implements LogRecord {
     private final Slice header = new Slice();
     private @Nullable Stored shown;
 
-    RecordView show(Stored record) {
+    public RecordView show(Stored record) {
         if (shown == null || shown.offset() != record.offset()) {
             shown = record;
             buffer.truncate(0);

@@ -41,6 +41,7 @@ final class Producers {
     private long number;
     private boolean changesRates;
     private boolean hasEnded;
+    private boolean sendsFragile;
 
     /// Gives the tables the rows that the layout loads first, and starts to send.
     Producers(World world, Dice dice, boolean placesKeys, @Nullable SimRegistry registry) {
@@ -111,6 +112,9 @@ final class Producers {
         if (!planted.isEmpty()) {
             return planted.removeFirst();
         }
+        if (sendsFragile && dice.chance(0.1)) {
+            return Retries.FIRST_FRAGILE + ++number;
+        }
         return dice.chance(0.02) ? WholeJob.THROWS : ++number;
     }
 
@@ -141,6 +145,11 @@ final class Producers {
     void addParcelsPartition(Brokers brokers) {
         create(brokers, WholeJob.PARCELS, partitions(WholeJob.PARCELS).size() + 1);
         partitions(WholeJob.PARCELS).getLast().setProducersClock(LongUnaryOperator.identity());
+    }
+
+    /// Whether some values are those of [Retries].
+    void setFragile(boolean sends) {
+        sendsFragile = sends;
     }
 
     /// Gives the next order or parcel this value.

@@ -6,9 +6,11 @@ import dev.tidewater.sim.world.Scheduler;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
@@ -22,17 +24,17 @@ final class RightOutput {
 
     private final NavigableMap<Long, Integer> editions;
     private final NavigableMap<Long, Map<String, Long>> rates;
-    private final Map<String, List<Item>> sinks = new HashMap<>();
+    private final Map<String, List<Item>> sinks = new LinkedHashMap<>();
 
     /// @param input gives a topic's records in the order of their timestamps
     /// @param editions the code's, by the time from which each is in force
-    RightOutput(Function<String, List<Item>> input, NavigableMap<Long, Integer> editions) {
+    RightOutput(Function<String, List<Item>> input, NavigableMap<Long, Integer> editions, boolean hasExtras) {
         this.editions = editions;
         this.rates = versionsOf(
                 input.apply(WholeJob.RATES), stampMs -> Math.ceilDiv(stampMs + WholeJob.RATES_DELAY_MS, 1_000) * 1_000);
         var accounts = versionsOf(input.apply(WholeJob.ACCOUNTS), stampMs -> stampMs + ACCOUNTS_DELAY_MS);
-        List<Item> orders = input.apply(WholeJob.ORDERS);
-        List<Item> parcels = input.apply(WholeJob.PARCELS);
+        List<Item> orders = sturdy(input.apply(WholeJob.ORDERS));
+        List<Item> parcels = sturdy(input.apply(WholeJob.PARCELS));
         List<Item> stirred = stirred(withTimers(orders));
         List<Item> shipped = stirred(withTimers(parcels));
         List<Item> windows = windows(stirred, WholeJob.WINDOW_MS, WholeJob::stir);
@@ -54,6 +56,19 @@ final class RightOutput {
                 Stream.concat(orders.stream(), parcels.stream())
                         .filter(RightOutput::isRejected)
                         .toList());
+        if (hasExtras) {
+            sinks.putAll(RightBaskets.of(stirred));
+        }
+    }
+
+    /// Leaves out the values that [Retries] accounts for.
+    static List<Item> sturdy(List<Item> items) {
+        return items.stream().filter(item -> !Retries.isFragile(item.value())).toList();
+    }
+
+    /// Those that are not compacted.
+    Set<String> sinks() {
+        return sinks.keySet();
     }
 
     /// The records of a sink that is not compacted, with each key's in their order.

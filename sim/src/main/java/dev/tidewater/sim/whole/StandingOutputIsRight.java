@@ -27,14 +27,14 @@ import java.util.stream.Stream;
 record StandingOutputIsRight(Brokers brokers, List<Standing> standings) {
     /// The earliest difference in the first sink that has one.
     Optional<String> differenceFrom(RightOutput right) {
-        return WholeJob.PLAIN_SINKS.stream()
+        return right.sinks().stream()
                 .flatMap(sink -> difference(sink, byKey(sink, standingIn(sink)), byKey(sink, right.in(sink))).stream())
                 .findFirst()
                 .or(() -> differenceOfLatest(right.latest()));
     }
 
     /// A record that is sent again after a loss may lie behind later ones, so a consumer goes by the ordinals.
-    private List<Item> standingIn(String sink) {
+    List<Item> standingIn(String sink) {
         Stream<Stored> records = brokers.partitions(sink).stream()
                 .flatMap(partition -> partition.records().stream()
                         .filter(record -> standings.stream()
@@ -48,14 +48,14 @@ record StandingOutputIsRight(Brokers brokers, List<Standing> standings) {
                 .toList();
     }
 
-    private static OutputPosition positionOf(Stored record) {
+    static OutputPosition positionOf(Stored record) {
         return OutputPosition.read(Slice.of(record.payload().headers().get(OutputPosition.HEADER)));
     }
 
     /// When and where a record is rejected depends on the lanes.
     private static Map<String, List<Item>> byKey(String sink, List<Item> items) {
         Stream<Item> compared = sink.equals(WholeJob.REJECTS)
-                ? items.stream()
+                ? RightOutput.sturdy(items).stream()
                         .map(item -> new Item(Scheduler.EPOCH_MS, item.key(), item.value()))
                         .sorted(Comparator.comparingLong(Item::value))
                 : items.stream();

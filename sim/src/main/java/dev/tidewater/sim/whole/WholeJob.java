@@ -29,6 +29,7 @@ import dev.tidewater.api.graph.Rules;
 import dev.tidewater.api.guard.Guard;
 import dev.tidewater.api.guard.Hang;
 import dev.tidewater.api.registry.SchemaSource;
+import dev.tidewater.testkit.workload.Baskets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -48,8 +49,9 @@ import org.jspecify.annotations.Nullable;
 /// ```
 ///
 /// @param registry null unless the values of its topics have schema ids
+/// @param hasExtras whether it has [Baskets] and the values of [Retries] too
 public record WholeJob(
-        int edition, Partitioning partitioning, @Nullable SchemaSource registry) implements Job {
+        int edition, Partitioning partitioning, @Nullable SchemaSource registry, boolean hasExtras) implements Job {
     static final String ORDERS = "orders";
     static final String PARCELS = "parcels";
     static final String ACCOUNTS = "accounts";
@@ -63,7 +65,6 @@ public record WholeJob(
     static final String MERGED = "merged";
     static final String LATEST = "latest";
     static final String REJECTS = "whole.rejects";
-    static final List<String> PLAIN_SINKS = List.of(STIRRED, SHIPPED, BILLED, WINDOWS, TOTALS, MERGED, REJECTS);
 
     static final Codec<String> KEYS = Codecs.strings();
     static final Codec<Long> VALUES = Codecs.longs();
@@ -94,9 +95,12 @@ public record WholeJob(
         KeyedTable<String, Long> accounts = flow.keyedTable(ACCOUNTS, KEYS, inTopics, TableTime.loadedFirst());
         Guard guard = Guard.ofThisThread();
 
-        KeyedStream<String, Long> orders = flow.source(ORDERS, KEYS, inTopics, partitioning)
+        KeyedStream<String, Long> orders = sturdy(flow.source(ORDERS, KEYS, inTopics, partitioning), ORDERS, inTopics)
                 .process("stir-orders", new Stirring(rates, edition, true, guard));
         orders.sink(STIRRED, inTopics);
+        if (hasExtras) {
+            Baskets.addTo(orders, inTopics);
+        }
         flow.leftJoin("billing", orders.byKey(VALUES), accounts, WholeJob::bill).sink(BILLED, inTopics);
 
         KeyedStream<String, Long> windows = orders.window(
@@ -111,12 +115,10 @@ public record WholeJob(
                 .map(total -> total.value().exact("sum").longValue())
                 .sink(TOTALS, inTopics);
 
-        KeyedStream<String, Long> parcels = flow.bridge(
-                        PARCELS,
-                        KEYS,
-                        inTopics,
-                        BridgeTime.ownTimestamps(Duration.ofMillis(300), BridgeTime.Late.REJECT))
-                .process("stir-parcels", new Stirring(rates, edition, true, guard));
+        KeyedStream<String, Long> bridged = flow.bridge(
+                PARCELS, KEYS, inTopics, BridgeTime.ownTimestamps(Duration.ofMillis(300), BridgeTime.Late.REJECT));
+        KeyedStream<String, Long> parcels =
+                sturdy(bridged, PARCELS, inTopics).process("stir-parcels", new Stirring(rates, edition, true, guard));
         parcels.sink(SHIPPED, inTopics);
 
         KeyedStream<String, Long> merged = flow.merge(
@@ -132,6 +134,10 @@ public record WholeJob(
                 .key(entry -> latestKeyOf(entry.getKey(), entry.getValue()), KEYS)
                 .tombstoneIf(entry -> deletes(entry.getValue()))
                 .compacted();
+    }
+
+    private KeyedStream<String, Long> sturdy(KeyedStream<String, Long> input, String topic, Codec<Long> codec) {
+        return hasExtras ? Retries.divert(input, topic, codec) : input;
     }
 
     Graph graph() {

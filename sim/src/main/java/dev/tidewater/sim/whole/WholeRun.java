@@ -44,7 +44,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// A run in which [WholeJob] goes through a few [Event]s in any order, under faults and while its producers go on. It
-/// has one rule, which is [StandingOutputIsRight]. Every fourth seed has a [SimRegistry].
+/// has one rule, which is [StandingOutputIsRight]. Every fourth seed has a [SimRegistry], and three in eight have
+/// [Retries].
 public final class WholeRun {
     /// The seeds from this one on are of this kind.
     public static final long FIRST_SEED = 1_000_000_000;
@@ -68,6 +69,8 @@ public final class WholeRun {
     private final List<Event> events;
     private final Partitioning partitioning;
     private final @Nullable SimRegistry registry;
+    private final boolean hasExtras;
+    private final @Nullable Retries retries;
     private final Producers producers;
     private final Deployment job;
 
@@ -91,9 +94,10 @@ public final class WholeRun {
         scheduler = new Scheduler(trace);
         partitioning = dice.pick(List.of(Partitioning.ANY, Partitioning.JAVA));
         registry = seed % 4 == 2 ? new SimRegistry(scheduler, new Dice(-seed)) : null;
+        hasExtras = seed % 8 == 3 || seed % 8 == 4 || seed % 8 == 6;
         Setup setup = drawSetup();
         World world = World.of(
-                new Layout(new WholeJob(0, partitioning, registry).graph(), drawSpec()),
+                new Layout(new WholeJob(0, partitioning, registry, hasExtras).graph(), drawSpec()),
                 setup,
                 scheduler,
                 dice.split());
@@ -110,7 +114,14 @@ public final class WholeRun {
         if (seed >= FIRST_WITH_TRIOS) {
             job.setTrios(new Trios(world.layout(), scheduler, new Dice(-seed).split()));
         }
+        retries = hasExtras ? new Retries(job) : null;
+        producers.setFragile(hasExtras);
         sinceStart = new Accident(job, dice);
+    }
+
+    /// How many rejects have been sent again.
+    public int retried() {
+        return retries == null ? 0 : retries.count();
     }
 
     public static List<Event> eventsOf(long seed) {
@@ -175,6 +186,9 @@ public final class WholeRun {
             setClockRight.run();
             job.pass(3 * SECOND);
             producers.end();
+            if (retries != null) {
+                retries.end();
+            }
             judge();
         }
     }
@@ -223,7 +237,7 @@ public final class WholeRun {
     }
 
     private void restore() {
-        begin(new Replacement(job, dice).replaceBy(new WholeJob(++lastEdition, partitioning, registry)));
+        begin(new Replacement(job, dice).replaceBy(new WholeJob(++lastEdition, partitioning, registry, hasExtras)));
         sinceStart = new Accident(job, dice);
         accident = null;
     }
@@ -377,7 +391,7 @@ public final class WholeRun {
 
     /// All timers and windows are due within ten seconds of the last input. Nothing more may come afterwards.
     private void judge() {
-        RightOutput right = new RightOutput(producers::survivors, editions);
+        RightOutput right = new RightOutput(producers::survivors, editions, hasExtras);
         long deadlineNs = scheduler.nowNs() + SETTLES_WITHIN_NS;
         do {
             job.pass(5 * SECOND);
@@ -390,7 +404,9 @@ public final class WholeRun {
 
     private Optional<String> differenceFrom(RightOutput right) {
         return job.standings()
-                .map(standings -> new StandingOutputIsRight(job.world().brokers(), standings).differenceFrom(right))
+                .map(standings -> new StandingOutputIsRight(job.world().brokers(), standings))
+                .map(rule -> rule.differenceFrom(right)
+                        .or(() -> retries == null ? Optional.empty() : retries.difference(producers, rule::standingIn)))
                 .orElse(Optional.of("no leader gives the counts"));
     }
 }

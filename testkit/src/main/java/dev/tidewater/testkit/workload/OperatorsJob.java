@@ -36,7 +36,7 @@ import java.util.Random;
 ///                                          └─ keyBy ─ tumbling window ─► regions
 /// ```
 /// Every interval is a few times the parameter `unit`. Each visit keeps `padding` bytes for `life`, with which the
-/// state can be made larger than memory.
+/// state can be made larger than memory. With `baskets=1`, the orders go to [Baskets] too.
 public final class OperatorsJob implements Job {
     public static final String NAME = "operators";
     public static final String PARCELS = "parcels";
@@ -85,6 +85,9 @@ public final class OperatorsJob implements Job {
         KeyedStream<String, Long> orders = flow.source("operators.orders", KEYS, VALUES)
                 .dropRepeats("new-orders", OperatorsJob::idOf, Codecs.ints(), unit.multipliedBy(3));
         orders.sink(PASSED, VALUES);
+        if (params.integer("baskets", 0) > 0) {
+            Baskets.addTo(orders, VALUES);
+        }
         Ordered<String, Long> ordered = orders.orderBy("by-time", OperatorsJob::timeOf, unit.multipliedBy(2), VALUES);
         ordered.late().sink("operators.late", VALUES);
         ordered.inOrder()

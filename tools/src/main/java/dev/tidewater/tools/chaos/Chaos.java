@@ -1,6 +1,7 @@
 package dev.tidewater.tools.chaos;
 
 import dev.tidewater.node.local.Ports;
+import dev.tidewater.tools.verify.KafkaLogs;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +45,10 @@ final class Chaos {
                         settings.seed(),
                         settings.eventsPerSecond(),
                         progress)) {
-            return witness.judge(inject(settings, rig, witness, progress));
+            List<Report.Outage> outages = inject(settings, rig, witness, progress);
+            subject.checkOwnInput(rig.cluster(), new KafkaLogs(rig.kafka()))
+                    .ifPresent(why -> witness.fail(Promise.SAVED, why));
+            return witness.judge(outages);
         }
     }
 

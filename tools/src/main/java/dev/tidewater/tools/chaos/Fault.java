@@ -50,7 +50,8 @@ enum Fault {
     STEP_BROKER_CLOCK(Scope.BROKER, 3),
     KILL_EVERYTHING(Scope.EVERYTHING, 1),
     REGISTRY_AWAY(Scope.REGISTRY, 12),
-    UNKNOWN_SCHEMA(Scope.REGISTRY, 12);
+    UNKNOWN_SCHEMA(Scope.REGISTRY, 12),
+    RETRY_REJECTS(Scope.REGISTRY, 12);
 
     /// What a fault has to itself while it lasts.
     enum Scope {

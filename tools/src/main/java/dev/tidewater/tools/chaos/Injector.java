@@ -108,6 +108,7 @@ final class Injector {
             case STEP_COORDINATOR_CLOCK -> () -> stepClock(coordinator());
             case KILL_EVERYTHING -> this::blackout;
             case REGISTRY_AWAY -> () -> ((SchemasSubject) rig.subject()).takeRegistryAway(incident.hold());
+            case RETRY_REJECTS -> () -> ((SchemasSubject) rig.subject()).retryRejects(incident.hold(), rig.cluster());
             case UNKNOWN_SCHEMA ->
                 () -> ((SchemasSubject) rig.subject())
                         .sendGarbage(

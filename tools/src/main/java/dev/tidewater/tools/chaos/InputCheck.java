@@ -3,6 +3,7 @@ package dev.tidewater.tools.chaos;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;
+import dev.tidewater.node.rejects.RejectRetry;
 import dev.tidewater.tools.verify.Logs;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -47,9 +48,22 @@ final class InputCheck {
         }
     }
 
+    /// How many rejects a lane has been sent again.
+    static long countRetries(Partition lane, Logs logs) {
+        long count = 0;
+        try (Reader log =
+                new Reader(logs.open(lane, 0), logs.ends(List.of(lane)).getOrDefault(lane, 0L))) {
+            for (var found = log.next(); found != null; found = log.next()) {
+                count += found.headers().lastHeader(RejectRetry.HEADER) == null ? 0 : 1;
+            }
+        }
+        return count;
+    }
+
     private static boolean isEngines(ConsumerRecord<byte[], byte[]> record) {
         return record.headers().lastHeader(Control.HEADER) != null
-                || record.headers().lastHeader(Origin.HEADER) != null;
+                || record.headers().lastHeader(Origin.HEADER) != null
+                || record.headers().lastHeader(RejectRetry.HEADER) != null;
     }
 
     private static boolean same(ConsumerRecord<byte[], byte[]> one, ConsumerRecord<byte[], byte[]> other) {

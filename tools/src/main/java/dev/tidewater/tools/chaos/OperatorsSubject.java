@@ -26,6 +26,7 @@ final class OperatorsSubject implements Subject {
     @Override
     public Blueprint addTo(Blueprint blueprint, Path dir) {
         return blueprint
+                .withParam("baskets", "1")
                 .with(Setting.JOB, OwnJobs.pack(new OperatorsJob(), dir).toString())
                 .withParam("padding", "2000")
                 .withParam("life", "90s");

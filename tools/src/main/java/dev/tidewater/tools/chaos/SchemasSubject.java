@@ -6,23 +6,32 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Operator;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.local.Blueprint;
+import dev.tidewater.node.rejects.RejectRetry;
 import dev.tidewater.testkit.workload.Framed;
 import dev.tidewater.testkit.workload.MockRegistry;
 import dev.tidewater.testkit.workload.SchemasJob;
+import dev.tidewater.tools.verify.Logs;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.apache.avro.Schema;
+import org.apache.kafka.common.KafkaException;
 
 /// The job with a schema registry. Its producers register a new schema every second and use it at once, so every fault
 /// meets a schema on its way.
@@ -33,6 +42,10 @@ final class SchemasSubject implements Subject {
     private static final Duration POLL = Duration.ofMillis(200);
     private static final Schema SUM = SchemasJob.sumIn(1);
 
+    private static final int UNREADABLE_AT_ONCE = 500;
+    private static final RejectRetry.Choice ALL = new RejectRetry.Choice(null, "", 0);
+
+    private final AtomicInteger unreadable = new AtomicInteger();
     private final MockRegistry registry = MockRegistry.start();
 
     /// The ids of the garbage that is to be sent next.
@@ -91,7 +104,9 @@ final class SchemasSubject implements Subject {
                 out.send(
                         readings.partition(readings.laneOf(KeyHash.of(key, 0, key.length))),
                         key,
-                        Framed.reading(wrong == null ? id : wrong, schema, amount, dueUs / 1_000));
+                        unreadable.getAndUpdate(left -> Math.max(0, left - 1)) > 0 && wrong == null
+                                ? key
+                                : Framed.reading(wrong == null ? id : wrong, schema, amount, dueUs / 1_000));
             }
         }
     }
@@ -119,6 +134,42 @@ final class SchemasSubject implements Subject {
         } catch (UserError _) {
             return false;
         }
+    }
+
+    /// Sends records that are rejected each time, and has two commands at once send all rejects again.
+    void retryRejects(Duration time, Cluster cluster) {
+        unreadable.addAndGet(UNREADABLE_AT_ONCE);
+        Waits.sleep(time);
+        CompletableFuture<Void> rival = CompletableFuture.runAsync(
+                () -> tryToRetry(cluster),
+                CompletableFuture.delayedExecutor(time.toMillis() % 300, TimeUnit.MILLISECONDS));
+        tryToRetry(cluster);
+        rival.join();
+    }
+
+    /// It may be overtaken by the other, or cut short by another fault.
+    private static boolean tryToRetry(Cluster cluster) {
+        try {
+            RejectRetry.run(cluster, ALL, false, _ -> {});
+            return true;
+        } catch (UserError | KafkaException _) {
+            return false;
+        }
+    }
+
+    @Override
+    public Optional<String> checkOwnInput(Cluster cluster, Logs logs) {
+        if (!Waits.until(PATIENCE, POLL, () -> tryToRetry(cluster))) {
+            return Optional.of("`rejects retry` fails with no fault");
+        }
+        long noted = RejectRetry.run(cluster, ALL, true, _ -> {}).earlier();
+        Stage readings = cluster.layout().stage(0);
+        long found = IntStream.range(0, readings.partitions())
+                .mapToLong(lane -> InputCheck.countRetries(readings.partition(lane), logs))
+                .sum();
+        return noted == found
+                ? Optional.empty()
+                : Optional.of("%d rejects count as sent again, but the source has %d".formatted(noted, found));
     }
 
     @Override

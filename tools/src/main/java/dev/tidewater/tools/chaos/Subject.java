@@ -2,13 +2,16 @@ package dev.tidewater.tools.chaos;
 
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.node.Cluster;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.local.Blueprint;
 import dev.tidewater.testkit.workload.OperatorsJob;
 import dev.tidewater.testkit.workload.SchemasJob;
+import dev.tidewater.tools.verify.Logs;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +59,11 @@ interface Subject extends AutoCloseable {
 
     /// When the event was due that an output answers at once, if it is such an output.
     OptionalLong dueMs(String topic, byte[] value);
+
+    /// Looks for any fault that only this job's users would see, once the faults are over.
+    default Optional<String> checkOwnInput(Cluster cluster, Logs logs) {
+        return Optional.empty();
+    }
 
     /// Stops any service of its own.
     @Override
