@@ -6,7 +6,6 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.LocalTime;
 import java.util.Comparator;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.avro.Conversion;
@@ -26,15 +25,6 @@ import org.jspecify.annotations.Nullable;
 /// Writes one Avro value, with map entries in order. It refuses what Avro would change to make it fit, such as a
 /// `Long` that is too large for an `int` field.
 final class AvroWriter<T> extends SpecificDatumWriter<T> {
-    private static final Map<Class<?>, Schema.Type> PLAIN_TYPES = new IdentityHashMap<>(Map.of(
-            Boolean.class, Schema.Type.BOOLEAN,
-            Integer.class, Schema.Type.INT,
-            Long.class, Schema.Type.LONG,
-            Float.class, Schema.Type.FLOAT,
-            Double.class, Schema.Type.DOUBLE,
-            String.class, Schema.Type.STRING,
-            Utf8.class, Schema.Type.STRING));
-
     /// Whether that goes for logical types and all kinds of text too.
     private final boolean thorough;
 
@@ -118,7 +108,16 @@ final class AvroWriter<T> extends SpecificDatumWriter<T> {
 
     /// The type that a value has with no conversion and no loss, if its class alone decides that.
     private static Schema.@Nullable Type plainTypeOf(@Nullable Object datum) {
-        return datum == null ? Schema.Type.NULL : PLAIN_TYPES.get(datum.getClass());
+        return switch (datum) {
+            case null -> Schema.Type.NULL;
+            case Long _ -> Schema.Type.LONG;
+            case Integer _ -> Schema.Type.INT;
+            case String _, Utf8 _ -> Schema.Type.STRING;
+            case Double _ -> Schema.Type.DOUBLE;
+            case Float _ -> Schema.Type.FLOAT;
+            case Boolean _ -> Schema.Type.BOOLEAN;
+            default -> null;
+        };
     }
 
     @Override
