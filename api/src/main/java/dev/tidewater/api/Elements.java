@@ -48,7 +48,7 @@ public final class Elements<T> implements Iterable<T> {
         return size() == 0;
     }
 
-    /// @param index 0 for the oldest element
+    /// The oldest element has the index 0.
     public T get(long index) {
         Span live = live();
         return at(live.first() + Objects.checkIndex(index, live.end() - live.first()));
