@@ -31,7 +31,7 @@ public final class ShownJson {
 
     private ShownJson() {}
 
-    /// @throws IllegalArgumentException if the value contains itself
+    /// Throws [IllegalArgumentException] if the value contains itself.
     public static JsonNode of(@Nullable Object value) {
         return of(value, 0);
     }
