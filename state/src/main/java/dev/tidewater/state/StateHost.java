@@ -120,6 +120,7 @@ public final class StateHost implements AutoCloseable {
 
     /// Starts one writer's state. `wakeup` is called from any thread when `doWork` has something to do.
     public synchronized Backend backend(long writer, Runnable wakeup) {
+        cache.onNewWriter();
         Jobs jobs = new Jobs(scheduler, queue, clock, random.split(), wakeup);
         return new Backend(
                 writer, jobs, queue, localPieces, client, repairer, memory.open(), indexes, sizes, random.split());

@@ -1,11 +1,15 @@
 package dev.tidewater.core.plan;
 
+import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.plan.BinLoad.Freedom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -131,6 +135,33 @@ public final class Planner {
 
     private List<Integer> nearlyEmpty(List<Integer> targets) {
         return targets.stream().filter(host -> scales.peak(host) < 0.5).toList();
+    }
+
+    /// Moves the bins that must move to those of their standbys that keep up, however even that is.
+    public Result toStandbys() {
+        IntStream.range(0, bins.size())
+                .filter(draft::mustMove)
+                .forEach(bin -> draft.standbys(bin)
+                        .filter(to -> !hosts.get(to).overloaded())
+                        .findFirst()
+                        .ifPresent(to -> draft.move(bin, to)));
+        return draft.result();
+    }
+
+    /// Moves each lane's bins to the hosts that are named for them, however even that is.
+    public Result sendHome(Map<LaneId, Map<Slot, BinSet>> homes) {
+        Map<Slot, Integer> bySlot = new HashMap<>();
+        Arrays.stream(takers).forEach(host -> bySlot.put(hosts.get(host).slot(), host));
+        for (int index = 0; index < bins.size(); index++) {
+            BinLoad bin = bins.get(index);
+            for (var home : homes.getOrDefault(bin.lane(), Map.of()).entrySet()) {
+                Integer to = home.getValue().contains(bin.bin()) ? bySlot.get(home.getKey()) : null;
+                if (to != null && to != draft.hostOf(index) && bin.freedom() == Freedom.FREE && draft.fits(index, to)) {
+                    draft.move(index, to);
+                }
+            }
+        }
+        return draft.result();
     }
 
     /// Moves the bins that must move to the given hosts, in equal ranges.

@@ -91,6 +91,19 @@ public record Setup(
                 batchRecords);
     }
 
+    /// The same, with a leader that waits for absent workers' disks however little they hold.
+    public Setup withDearState() {
+        PaceLimits usual = coordinator.pace();
+        PaceLimits pace = new PaceLimits(
+                usual.workerBytesPerSecond(),
+                usual.clusterBytesPerSecond(),
+                usual.workerSteps(),
+                usual.clusterSteps(),
+                0);
+        return new Setup(
+                workers, threads, coordinators, worker, coordinator.withPace(pace), state, delayUs, batchRecords);
+    }
+
     public Setup withStandbys(int standbys) {
         return new Setup(
                 workers,
@@ -127,7 +140,7 @@ public record Setup(
                 dice.oneOf(1, 3, 20, usual.sliceItems()));
         PaceLimits pace = dice.chance(0.7)
                 ? PaceLimits.DEFAULT
-                : new PaceLimits(dice.scale(1 << 20, 1 << 25), 1 << 27, dice.between(1, 2), dice.between(2, 8));
+                : new PaceLimits(dice.scale(1 << 20, 1 << 25), 1 << 27, dice.between(1, 2), dice.between(2, 8), 0);
         CoordinatorSettings coordinator = new CoordinatorSettings(
                 dice.between(1, workers),
                 dice.scale(200, 2_000),

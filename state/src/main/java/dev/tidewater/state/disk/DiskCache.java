@@ -176,6 +176,11 @@ public final class DiskCache {
         store.onWhole(clock.nowMs() - ageMs, except);
     }
 
+    /// A new writer may be given the bins of one that was cut off for long, so spare files begin their time again.
+    public synchronized void onNewWriter() {
+        spare.forEach(pack -> pack.sinceMs = clock.nowMs());
+    }
+
     /// Whether it needs the room of spare files that wait for such word.
     public boolean wantsStoreChecked() {
         return clock.nowMs() - crowdedMs < CROWDED_MS;

@@ -149,7 +149,7 @@ public final class Member {
     /// Notes that it has replaced another writer on its thread.
     void succeed(Member earlier) {
         long lastedMs = earlier.lastHeardMs - earlier.firstHeardMs;
-        returns = 1 + (lastedMs < LASTING_MS ? earlier.returns : 0);
+        returns = 1 + (lastedMs < LASTING_MS && !earlier.heartbeat.leaving() ? earlier.returns : 0);
         survivals = heartbeat.first() ? 0 : 1 + (earlier.hasRecovered(earlier.lastHeardMs) ? 0 : earlier.survivals);
         silences = Math.min(survivals, earlier.silences + (earlier.fellSilent ? 1 : 0));
         followsStall = earlier.isSluggish() || !earlier.missedBrokers().isEmpty();
@@ -206,7 +206,7 @@ public final class Member {
         return hasRecovered(nowMs) ? 1 : 1 << Math.clamp(survivals - 1, 0, MOST_DOUBLINGS);
     }
 
-    /// How many writers it has had before it on its thread, back to one that lasted.
+    /// How many writers it has had before it on its thread, back to one that lasted or was stopped.
     public int returns() {
         return returns;
     }

@@ -4,6 +4,7 @@ import static dev.tidewater.core.coordinator.placement.StandbyCandidates.distanc
 
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.lanes.LongReplay;
+import dev.tidewater.core.coordinator.load.Absences;
 import dev.tidewater.core.coordinator.load.Loads;
 import dev.tidewater.core.coordinator.load.MoveBudget;
 import dev.tidewater.core.coordinator.membership.LaneShare;
@@ -39,6 +40,7 @@ public final class Followers {
     private final Roster roster;
     private final Loads loads;
     private final MoveBudget budget;
+    private final Absences absences;
     private final StoreHealth store;
     private final Clock clock;
     private final StandbyRoom room;
@@ -53,11 +55,19 @@ public final class Followers {
     private @Nullable StandbyCandidates candidates;
 
     /// @param standbys how many each bin is to have
-    public Followers(int standbys, Roster roster, Loads loads, MoveBudget budget, StoreHealth store, Clock clock) {
+    public Followers(
+            int standbys,
+            Roster roster,
+            Loads loads,
+            MoveBudget budget,
+            Absences absences,
+            StoreHealth store,
+            Clock clock) {
         this.standbys = standbys;
         this.roster = roster;
         this.loads = loads;
         this.budget = budget;
+        this.absences = absences;
         this.store = store;
         this.clock = clock;
         this.room = new StandbyRoom(roster, loads);
@@ -106,6 +116,12 @@ public final class Followers {
         BinSet settled = lane.ledger().all().minus(changingHands(lane, moving));
         boolean mayAdd = clock.nowMs() - evictedMs >= TAKEOVER_MS;
         boolean isHeldBack = false;
+        BinSet awaited = absences.awaited(lane.id());
+        List<Absences.Return> returns = absences.returns(lane.id()).stream()
+                .filter(back -> room.hasRoom(back.writer()))
+                .toList();
+        BinSet reserved = returns.stream().map(Absences.Return::bins).reduce(awaited, BinSet::union);
+        BinSet allLacking = lane.ledger().all().minus(owned);
         boolean isLacking = false;
         for (Member owner : holders) {
             if (standbys > 0 && !owner.holding(lane.id()).newest().isEmpty()) {
@@ -115,16 +131,21 @@ public final class Followers {
                     BinSet wanted = count.lacking().minus(lacking);
                     lacking = lacking.union(wanted);
                     BinSet due = mayAdd ? worthLoading(lane, wanted.intersect(settled)) : BinSet.EMPTY;
-                    if (!due.isEmpty()) {
-                        isHeldBack |= placer.add(lane, owner, due, count, tier, candidates(), moving);
+                    for (Absences.Return back : returns) {
+                        isHeldBack |= placer.addReturned(lane, back.writer(), due.intersect(back.bins()), count);
+                    }
+                    if (!reserved.containsAll(due)) {
+                        isHeldBack |= placer.add(lane, owner, due.minus(reserved), count, tier, candidates(), moving);
                     }
                 }
                 isLacking |= !lacking.isEmpty();
+                allLacking = allLacking.union(lacking);
                 if (mayAdd && !roster.demoted().isEmpty()) {
                     addTrials(lane, owner);
                 }
             }
         }
+        absences.onLacking(lane.id(), allLacking.union(lane.ledger().all().minus(settled)));
         if (!isLacking) {
             lackingSinceMs.remove(lane.id());
         }

@@ -2,6 +2,7 @@ package dev.tidewater.core.coordinator.planning;
 
 import dev.tidewater.core.coordinator.cluster.ClusterLedger;
 import dev.tidewater.core.coordinator.cluster.StoredPlan;
+import dev.tidewater.core.coordinator.load.Absences;
 import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
@@ -10,12 +11,14 @@ import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.plan.Plan;
+import dev.tidewater.core.plan.Planner;
 import dev.tidewater.core.plan.Slot;
 import dev.tidewater.core.plan.Step;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -40,6 +43,7 @@ public final class AutoPlanner {
     private final Survey survey;
     private final PlanningQueue planningQueue;
     private final Plans plans;
+    private final Absences absences;
     private final RejoinDelay rejoinDelay;
     private final Clock clock;
     private final Every seconds = new Every(1_000);
@@ -53,6 +57,7 @@ public final class AutoPlanner {
             Survey survey,
             PlanningQueue planningQueue,
             Plans plans,
+            Absences absences,
             RejoinDelay rejoinDelay,
             Clock clock) {
         this.ledger = ledger;
@@ -60,6 +65,7 @@ public final class AutoPlanner {
         this.survey = survey;
         this.planningQueue = planningQueue;
         this.plans = plans;
+        this.absences = absences;
         this.rejoinDelay = rejoinDelay;
         this.clock = clock;
     }
@@ -70,6 +76,7 @@ public final class AutoPlanner {
                 && !emptyWorkers()
                 && !relieveStuckBins()
                 && seconds.isDue(clock.nowMs())
+                && !handBack()
                 && !refillWorkers()) {
             plans.startDaily();
         }
@@ -107,12 +114,19 @@ public final class AutoPlanner {
             return false;
         }
         Plan.Kind kind = roster.drained().contains(worker) ? Plan.Kind.DRAIN : Plan.Kind.LEAVE;
+        boolean isBrief = kind == Plan.Kind.LEAVE && absences.isExpectedBack(first.get());
         plans.start(
                 kind,
                 worker,
                 () -> survey.take(takers, Survey.Evacuees.allOn(worker), true),
-                picture -> picture.planner().evacuate());
+                picture -> isBrief ? lend(picture) : picture.planner().evacuate());
         return true;
+    }
+
+    /// No copy is worth an even load for the minute of a restart. Bins without a standby get the next plan.
+    private static Planner.Result lend(ClusterSnapshot picture) {
+        Planner.Result lent = picture.planner().toStandbys();
+        return lent.steps().isEmpty() ? picture.planner().evacuate() : lent;
     }
 
     private static boolean hasUnplannedBins(Member member, List<Step> steps) {
@@ -185,8 +199,33 @@ public final class AutoPlanner {
         return over ? new Round(last.number() + 1, nowMs, BinSet.EMPTY) : last;
     }
 
+    /// Gives workers that have come back the bins that they had, which their disks still hold.
+    private boolean handBack() {
+        Set<Member> takers = Set.copyOf(survey.takers(""));
+        Map<LaneId, Map<Slot, BinSet>> homes = new TreeMap<>();
+        SortedSet<String> workers = new TreeSet<>();
+        for (Absences.Return back :
+                absences.takeHomecomings(member -> takers.contains(member) && rejoinDelay.hasStayed(member))) {
+            if (!isSettled(back.writer())) {
+                homes.computeIfAbsent(back.lane(), _ -> new TreeMap<>())
+                        .put(back.writer().slot(), back.bins());
+                workers.add(back.writer().worker());
+            }
+        }
+        if (!homes.isEmpty()) {
+            plans.start(
+                    Plan.Kind.REBALANCE,
+                    Plans.subject(List.copyOf(workers)),
+                    () -> survey.take(survey.takers(""), Survey.Evacuees.NONE, true),
+                    picture -> picture.planner().sendHome(homes));
+        }
+        return !homes.isEmpty();
+    }
+
     private boolean refillWorkers() {
-        List<Member> takers = survey.takers("");
+        List<Member> takers = survey.takers("").stream()
+                .filter(taker -> !absences.isReturning(taker))
+                .toList();
         SortedSet<String> back = rejoinDelay.takeDue(takers, this::isSettled, this::isPassedOver);
         back.addAll(takers.stream()
                 .map(Member::worker)

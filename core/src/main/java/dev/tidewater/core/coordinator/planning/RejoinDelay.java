@@ -54,9 +54,17 @@ public final class RejoinDelay {
         return due;
     }
 
+    boolean hasStayed(Member member) {
+        return overdueMs(member) >= 0;
+    }
+
+    private long overdueMs(Member member) {
+        long waitMs = firstWaitMs << (2 * Math.clamp(member.returns() - 1, 0, MOST_QUADRUPLINGS));
+        return clock.nowMs() - member.firstHeardMs() - waitMs;
+    }
+
     private boolean isDue(Member member) {
-        long waitMs = firstWaitMs << (2 * Math.min(member.returns() - 1, MOST_QUADRUPLINGS));
-        long overdueMs = clock.nowMs() - member.firstHeardMs() - waitMs;
+        long overdueMs = overdueMs(member);
         return overdueMs >= 0 && (overdueMs < LATELY_MS || member.holdings().isEmpty());
     }
 }

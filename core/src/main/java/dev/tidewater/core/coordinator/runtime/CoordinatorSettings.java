@@ -91,6 +91,21 @@ public record CoordinatorSettings(
                 latencyTargetMs);
     }
 
+    public CoordinatorSettings withPace(PaceLimits limits) {
+        return new CoordinatorSettings(
+                expectedWorkers,
+                placementWaitMs,
+                standbys,
+                silenceMs,
+                leaderTimeoutMs,
+                summaryInterval,
+                inputRetentionMs,
+                pointReachMs,
+                limits,
+                stuckInputs,
+                latencyTargetMs);
+    }
+
     public CoordinatorSettings withStandbys(int followers) {
         return new CoordinatorSettings(
                 expectedWorkers,
