@@ -39,6 +39,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             RebalanceCommand.class,
             DrainCommand.class,
             UndrainCommand.class,
+            RestartCommand.class,
             MoveCommand.class,
             PlanCommand.class,
             ScheduleCommand.class,

@@ -14,6 +14,7 @@ import dev.tidewater.node.http.Request;
 import dev.tidewater.node.http.Route;
 import dev.tidewater.node.http.Standing;
 import dev.tidewater.node.local.Ports;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 
 class OperatorTest {
@@ -67,6 +69,63 @@ class OperatorTest {
 
         assertThat(delays).containsExactly("too slow", "deposed");
         assertThat(calls).hasSize(5).allSatisfy(call -> assertThat(call.query()).containsEntry("after", "1"));
+    }
+
+    @Test
+    void aRollingRestartWaitsUntilEachWorkerHasItsBinsAndStandbysAgain() {
+        Queue<Reply> answers = new ConcurrentLinkedQueue<>(List.of(pair(4, 0), pair(4, 0)));
+        List<String> restarted = new CopyOnWriteArrayList<>();
+        Route status = new Route("GET", "/api/status", Route.Access.LEADER, Set.of(), _ -> answers.remove());
+        Consumer<String> restart = worker -> {
+            assertThat(answers).isEmpty();
+            restarted.add(worker);
+            answers.addAll(
+                    worker.equals("w0")
+                            ? List.of(pair(0, 0), pair(4, 2), pair(4, 0), pair(4, 0))
+                            : List.of(pair(4, 0)));
+        };
+
+        operate(
+                List.of(status, owners(restarted::size)),
+                operator -> new RollingRestart(operator, restart, Duration.ofMinutes(10), _ -> {}).run(List.of()));
+
+        assertThat(restarted).containsExactly("w0", "w1");
+        assertThat(answers).isEmpty();
+    }
+
+    @Test
+    void aRollingRestartEndsAtAnUnknownWorkerAndAtOneThatWasNotRestarted() {
+        Route status = new Route("GET", "/api/status", Route.Access.LEADER, Set.of(), _ -> pair(4, 0));
+        List<String> restarted = new ArrayList<>();
+
+        operate(List.of(status, owners(() -> 0)), operator -> {
+            RollingRestart rolling = new RollingRestart(operator, restarted::add, Duration.ZERO, _ -> {});
+            assertThatThrownBy(() -> rolling.run(List.of("w1", "w7"))).hasMessageContaining("No worker named 'w7'");
+            assertThatThrownBy(() -> rolling.run(List.of()))
+                    .hasMessageContaining("w0 is still the same process")
+                    .hasMessageEndingWith("w0 w1");
+        });
+
+        assertThat(restarted).containsExactly("w0");
+    }
+
+    private static Route owners(IntSupplier writer) {
+        return new Route(
+                "GET",
+                "/api/owners",
+                Route.Access.LEADER,
+                Set.of("history"),
+                _ -> Reply.json(List.of(
+                        Map.of("worker", "w0", "writer", writer.getAsInt()),
+                        Map.of("worker", "w1", "writer", writer.getAsInt()))));
+    }
+
+    private static Reply pair(int binsOfFirst, int binsWithoutStandby) {
+        List<Map<String, ?>> workers = List.of(
+                Map.of("name", "w0", "alive", true, "bins", binsOfFirst),
+                Map.of("name", "w1", "alive", true, "bins", 4));
+        return Reply.json(
+                Map.of("running", true, "bins", 8, "binsWithoutStandby", binsWithoutStandby, "workers", workers));
     }
 
     private static void operate(List<Route> routes, Consumer<Operator> commands) {
