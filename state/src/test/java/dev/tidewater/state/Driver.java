@@ -90,7 +90,7 @@ public final class Driver implements AutoCloseable {
     }
 
     /// Starts another writer in the same process.
-    void retire(long newWriter) {
+    public void retire(long newWriter) {
         backend.close();
         writer = newWriter;
         backend = host.backend(writer, () -> {});

@@ -112,6 +112,20 @@ class RestoreTest extends OnFakeTime {
     }
 
     @Test
+    void aWorkerThatWasCutOffForLongStillHasItsFilesWhenItIsGivenTheirBins() throws IOException {
+        Driver a = boot(disk, 8 * MIB);
+        BinState bin = a.filled(0, 3_000, 1_000);
+        CheckpointId id = a.checkpoint(List.of(bin));
+        bin.close();
+        a.pass(DiskCache.SPARE_MS + 5_000);
+
+        a.retire(99);
+        a.backend.heed(new StoreNotice(true, 0, List.of()));
+        a.pass(5_000);
+        assertThat(a.restore(id, 0, Urgency.PACED).missingBytes()).isZero();
+    }
+
+    @Test
     void aTakeoverOntoAFullDiskReadsItsCellsFromTheStore() throws IOException {
         Driver a = boot(disk, 32 * MIB);
         CheckpointId id = a.checkpoint(List.of(a.filled(0, 3_000, 1_000)));
