@@ -235,4 +235,6 @@ These entries hold methods and findings more than choices.
 | [Finding damage while a broker runs](running-damage.md) | A broker reads its logs again, and a job reads a damaged batch from a follower. |
 | [Spare forwarders](spare-forwarders.md) | A second writer forwards a lane's misplaced records while its first bin cannot. |
 | [Tables after a leap](tables-after-a-leap.md) | A leap's changes count before its input. |
+| [Shared files](shared-files.md) | A standby counts on its owner's files, and starts again from them when it lacks an eighth. |
+| [Returning disks](returning-disks.md) | The leader waits for a stopped worker or a lost rack, and gives it the same bins. |
 | [A tenth of the size](a-tenth-of-the-size.md) | Where the time goes with 48 workers, beside 0.6.0 on the same machines. |
