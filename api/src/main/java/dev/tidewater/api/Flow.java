@@ -30,7 +30,7 @@ public final class Flow {
     private final Set<Integer> unguarded = new HashSet<>();
     private final List<DeclaredTable<?, ?>> tables = new ArrayList<>();
     final List<Sink<?>> sinks = new ArrayList<>();
-    private final String jobName;
+    final String jobName;
 
     /// Whether sessions and expiring values have the cells that Tidewater 0.1.0 gave them.
     final boolean isOfFirstFormat;
@@ -143,17 +143,30 @@ public final class Flow {
     /// Has a bridge begin each partition at its first record whose timestamp is this time or later, and not at its
     /// oldest. That matters only when the job first gets the topic. Upgrades and restores go on where it was.
     public void startAt(String bridgedTopic, Instant time) {
+        setStart(bridgedTopic, time.equals(Instant.MAX) ? new Bridging.Start.AtEnd() : new Bridging.Start.AtTime(time));
+    }
+
+    /// The same, but it begins where the topic ends when the job is created.
+    public void startAtEnd(String bridgedTopic) {
+        setStart(bridgedTopic, new Bridging.Start.AtEnd());
+    }
+
+    /// The same, but it begins at the offsets that a consumer group has committed when the job is created. The group
+    /// must have no members then, and is never changed.
+    public void startAtGroup(String bridgedTopic, String group) {
+        if (group.isBlank()) {
+            throw new IllegalArgumentException("the group at which '" + bridgedTopic + "' starts needs a name");
+        }
+        setStart(bridgedTopic, new Bridging.Start.AtGroup(group));
+    }
+
+    private void setStart(String bridgedTopic, Bridging.Start start) {
         Node.Source source = Bridging.sourceOf(nodes, bridgedTopic);
         if (source.bridging().isTable()) {
             throw new IllegalArgumentException(
                     "the table '" + bridgedTopic + "' needs all of its rows, so it has no start");
         }
-        nodes.set(source.id(), source.with(source.bridging().from(requireNonNull(time))));
-    }
-
-    /// The same, but it begins where the topic ends when the job is created.
-    public void startAtEnd(String bridgedTopic) {
-        startAt(bridgedTopic, Bridging.END);
+        nodes.set(source.id(), source.with(source.bridging().from(start)));
     }
 
     private <K, V> KeyedStream<K, V> addBridge(

@@ -1,5 +1,6 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.graph.Adoption;
 import dev.tidewater.api.graph.CodecFlaws;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
@@ -68,6 +69,10 @@ final class GraphRules {
                 keyed.function().states().forEach(state -> checkUnique("state", state.name(), states));
             }
             case Node.Sink sink -> {
+                if (sink.adopted() != null) {
+                    claim(sink.adopted(), "adopted sink");
+                    claim(Adoption.copyLog(graph.name(), sink.adopted()), "Tidewater's own topic");
+                }
                 claim(sink.topic(), "sink");
                 checkKeys(graph, sink);
             }
@@ -80,7 +85,7 @@ final class GraphRules {
                 && graph.schemas().hasPlainKeys(stage.name())) {
             throw new IllegalArgumentException(
                     "sink '%s' would write the keys of stage '%s', which have no schema id: give it keys with sink(topic, value, codec).key(...)"
-                            .formatted(sink.topic(), stage.name()));
+                            .formatted(sink.namedTopic(), stage.name()));
         }
     }
 

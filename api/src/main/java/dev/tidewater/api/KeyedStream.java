@@ -253,19 +253,19 @@ public final class KeyedStream<K, V> {
 
     /// Writes each value to a topic, under its key.
     public void sink(String topic, Codec<V> codec) {
-        addSink(topic, erase(codec), Node.Sink.Kind.VALUES);
+        addSink(topic, erase(codec), Node.Sink.Kind.VALUES, null);
     }
 
     /// Writes a record for each value. The result can give it headers or another key, or make it a tombstone.
     ///
     /// @param value gives the record's value
     public <T> Sink<V> sink(String topic, Function<V, T> value, Codec<T> codec) {
-        Sink<V> sink = new Sink<>(this, topic, value, codec);
+        Sink<V> sink = new Sink<>(this, flow.jobName, topic, value, codec);
         flow.sinks.add(sink);
         return sink;
     }
 
-    void addSink(String topic, Codec<Object> codec, Node.Sink.Kind kind) {
-        flow.add(id -> new Node.Sink(id, node, topic, codec, kind));
+    void addSink(String topic, Codec<Object> codec, Node.Sink.Kind kind, @Nullable String adopted) {
+        flow.add(id -> new Node.Sink(id, node, topic, codec, kind, adopted));
     }
 }

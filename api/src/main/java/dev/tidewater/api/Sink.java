@@ -2,13 +2,15 @@ package dev.tidewater.api;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.api.graph.Adoption;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.graph.Outgoing;
 import dev.tidewater.api.graph.TopicCodecs;
 import dev.tidewater.api.registry.Schemas;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /// Says what else the records of a sink have. See [KeyedStream#sink(String, Function, Codec)].
 public final class Sink<V> {
@@ -17,25 +19,28 @@ public final class Sink<V> {
             return Outgoing.pack(
                     codec,
                     isTombstone ? null : requireNonNull(value.apply(given), "a sink's value is null: use tombstoneIf"),
-                    requireNonNull(headers, "a sink's headers are null: use Headers.NONE"));
+                    headers);
         }
     }
 
     private final KeyedStream<?, V> stream;
+    private final String job;
     private final String topic;
     private final Contents<V, ?> contents;
-    private Supplier<KeyedStream<?, byte[]>> packed;
+    private Function<KeyedStream<?, V>, KeyedStream<?, byte[]>> packing = values -> values.map(this::pack);
     private Function<V, Headers> headers = _ -> Headers.NONE;
     private Predicate<V> isTombstone = _ -> false;
+    private @Nullable ToLongFunction<V> timestampMs;
     private boolean isCompacted;
+    private boolean isAdopted;
     private boolean isFinished;
 
-    <T> Sink(KeyedStream<?, V> stream, String topic, Function<V, T> value, Codec<T> codec) {
+    <T> Sink(KeyedStream<?, V> stream, String job, String topic, Function<V, T> value, Codec<T> codec) {
         this.stream = stream;
+        this.job = job;
         this.topic = topic;
         this.contents =
                 new Contents<>(value, Schemas.underSubject(topic + "-value", () -> TopicCodecs.ofOutput(codec)));
-        this.packed = () -> stream.map(this::pack);
     }
 
     /// Gives each record headers. Any that is named `tw`, or begins with `tidewater.`, is left out.
@@ -56,12 +61,12 @@ public final class Sink<V> {
     /// order of time. To that end they pass through a stage of their own, `sink.TOPIC`, as after a `keyBy`.
     public <N> Sink<V> key(Function<V, N> key, Codec<N> keyCodec) {
         demandUnfinished();
-        packed = () -> Schemas.underSubject(topic + "-key", () -> packedBy(key, keyCodec));
+        packing = values -> Schemas.underSubject(topic + "-key", () -> packedBy(values, key, keyCodec));
         return this;
     }
 
-    private <N> KeyedStream<N, byte[]> packedBy(Function<V, N> key, Codec<N> keyCodec) {
-        return stream.map(value -> new Side.Routed<>(key.apply(value), pack(value)))
+    private <N> KeyedStream<N, byte[]> packedBy(KeyedStream<?, V> values, Function<V, N> key, Codec<N> keyCodec) {
+        return values.map(value -> new Side.Routed<>(key.apply(value), pack(value)))
                 .keyBy(
                         "sink." + topic,
                         routed -> requireNonNull(routed.key(), "a sink's key is null"),
@@ -77,6 +82,25 @@ public final class Sink<V> {
         return this;
     }
 
+    /// Writes to a topic that exists already, whatever records, partitions, settings and other writers it has. Each key
+    /// goes to the partition that Java's partitioner picks. The topic is never trimmed or reconfigured.
+    ///
+    /// Output is staged in `JOB.staged.TOPIC` and copied from there exactly once, which costs one more trip through
+    /// Kafka.
+    public Sink<V> adopt() {
+        demandUnfinished();
+        isAdopted = true;
+        return this;
+    }
+
+    /// Gives each record of an [adopted][#adopt] topic a timestamp other than its logical time. One that is negative,
+    /// or over an hour ahead of that time, rejects the input.
+    public Sink<V> timestamp(ToLongFunction<V> epochMs) {
+        demandUnfinished();
+        timestampMs = requireNonNull(epochMs);
+        return this;
+    }
+
     private void demandUnfinished() {
         if (isFinished) {
             throw new IllegalStateException("the sink '" + topic + "' can be changed only while the job is defined");
@@ -84,16 +108,34 @@ public final class Sink<V> {
     }
 
     private byte[] pack(V value) {
-        return contents.pack(value, isTombstone.test(value), headers.apply(value));
+        boolean isDeleted = isTombstone.test(value);
+        Headers given = requireNonNull(headers.apply(value), "a sink's headers are null: use Headers.NONE");
+        if (isAdopted) {
+            given = given.filter(Adoption::isPassedOn);
+            given = timestampMs == null ? given : Adoption.withTimestamp(given, timestampMs.applyAsLong(value));
+        }
+        return contents.pack(value, isDeleted, given);
     }
 
     /// Adds its operators, after all others.
     void finish() {
         isFinished = true;
-        packed.get()
+        if (isAdopted && isCompacted) {
+            throw new IllegalArgumentException(
+                    "the adopted sink '" + topic + "' keeps its topic's settings: leave out compacted()");
+        }
+        if (!isAdopted && timestampMs != null) {
+            throw new IllegalArgumentException(
+                    "brokers give the sink '" + topic + "' its timestamps: create the topic yourself, and add adopt()");
+        }
+        packing.apply(
+                        timestampMs == null
+                                ? stream
+                                : stream.process("timestamp." + topic, new TimestampCheck<>(topic, timestampMs)))
                 .addSink(
-                        topic,
+                        isAdopted ? Adoption.stagedTopic(job, topic) : topic,
                         new Outgoing(contents.codec().storedForm()),
-                        isCompacted ? Node.Sink.Kind.COMPACTED : Node.Sink.Kind.RECORDS);
+                        isCompacted ? Node.Sink.Kind.COMPACTED : Node.Sink.Kind.RECORDS,
+                        isAdopted ? topic : null);
     }
 }

@@ -16,6 +16,9 @@ final class SendGuard {
     /// Its dealings with the brokers.
     record Sources(Routes routes, OffsetQueries offsets, Fetcher fetcher, LoopTime time) {}
 
+    /// A broker's memory of a producer runs from its latest timestamp. This is well within what it must keep.
+    private static final long MOST_BACKDATED_MS = 20_000;
+
     private final KafkaAppender appender;
     private final Route route;
     private final Sources sources;
@@ -161,6 +164,10 @@ final class SendGuard {
             if (isInDoubt && memory != null && memory.keptMs() != FenceMemory.UNTOLD && memory.fault() != null) {
                 // The writer retires. Its fence is renewed, while its batches would be forgotten.
                 appender.stop("a batch whose answer was lost is not sent again, since " + memory.fault());
+                return true;
+            }
+            if (isInDoubt && appender.isBackdatedBy(MOST_BACKDATED_MS)) {
+                appender.stop("a batch with old timestamps is not sent again, since a broker may forget it at once");
                 return true;
             }
             if (!searches) {

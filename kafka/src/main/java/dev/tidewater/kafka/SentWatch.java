@@ -37,7 +37,7 @@ final class SentWatch {
         this.time = time;
     }
 
-    /// @param stampMs the broker's, or -1 if the topic keeps its producers' times
+    /// @param stampMs the latest in the batch as the log has it, or -1 if that is not known
     void onAcknowledged(Route route, long lastOffset, long stampMs) {
         Landmark landmark = stampMs < 0
                 ? Landmark.reached(lastOffset)

@@ -132,13 +132,21 @@ public final class Topics implements AutoCloseable {
 
     /// Whether a topic's new records get `LogAppendTime`.
     public boolean isStampedByBrokers(String topic) {
+        ConfigEntry type = settingsOf(topic).get(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG);
+        return type != null && TimestampType.LOG_APPEND_TIME.name.equals(type.value());
+    }
+
+    Config settingsOf(String topic) {
         ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
-        Config settings = retrying(
+        return retrying(
                 NEWS_TIMEOUT,
                 () -> requireNonNull(
                         join(admin().describeConfigs(List.of(resource)).all()).get(resource)));
-        ConfigEntry type = settings.get(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG);
-        return type != null && TimestampType.LOG_APPEND_TIME.name.equals(type.value());
+    }
+
+    /// Opens a log for a caller that nobody fences, and that therefore needs no transactional id.
+    public KafkaLog openLog() {
+        return KafkaLog.open(config.withFencing(Fencing.MARKER));
     }
 
     @Override

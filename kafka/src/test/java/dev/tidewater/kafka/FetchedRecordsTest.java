@@ -300,6 +300,7 @@ class FetchedRecordsTest {
             Header[] headers = {new Header("h", Slice.of(header))};
             batch.append(
                     OutgoingBatch.payloadBytes(Slice.of(key), Slice.of(value), headers),
+                    OutgoingBatch.UNDATED,
                     Slice.of(key),
                     Slice.of(value),
                     headers);
@@ -317,6 +318,35 @@ class FetchedRecordsTest {
         assertThat(sealed.records()).map(SimpleRecord::new).isEqualTo(written);
         assertThat(Utils.toArray(batch.seal(5, 11, 100, Compression.NONE).buffer()))
                 .isEqualTo(firstTry);
+    }
+
+    @Property(tries = 50)
+    void datedRecordsKeepTheirTimestampsThroughACut(@ForAll long seed) {
+        Random random = new Random(seed);
+        OutgoingBatch batch = new OutgoingBatch(new ByteWriter(), 0);
+        List<SimpleRecord> written = new ArrayList<>();
+        Header[] none = {};
+        for (int i = 1 + random.nextInt(200); i > 0; i--) {
+            Slice value = Slice.of(new byte[random.nextInt(200)]);
+            long timestampMs = random.nextLong(1L << random.nextInt(1, 45));
+            batch.append(OutgoingBatch.payloadBytes(value, value, none), timestampMs, value, value, none);
+            written.add(new SimpleRecord(timestampMs, value.toArray(), value.toArray()));
+        }
+        List<SimpleRecord> read = new ArrayList<>();
+        while (batch.count() > 0) {
+            OutgoingBatch head = new OutgoingBatch(new ByteWriter(), 0);
+            batch.cut(1 + random.nextInt(9_000), head);
+            RecordBatch parsed =
+                    head.seal(5, 0, 99, Compression.NONE).batches().iterator().next();
+            int from = read.size();
+            parsed.forEach(record -> read.add(new SimpleRecord(record)));
+            assertThat(read.stream()
+                            .skip(from)
+                            .mapToLong(SimpleRecord::timestamp)
+                            .max())
+                    .hasValue(parsed.maxTimestamp());
+        }
+        assertThat(read).isEqualTo(written);
     }
 
     @Example

@@ -132,7 +132,7 @@ public final class Restoring {
                         stage.name(),
                         stage.feeders(),
                         stage.sinks().stream()
-                                .map(sink -> new Wiring.Sink(sink.topic(), 1, sink.compacted()))
+                                .map(sink -> new Wiring.Sink(sink.topic(), 1, sink.compacted(), sink.adopted()))
                                 .toList(),
                         stage.kind() == Wiring.Kind.EXCHANGE ? 1 : 0))
                 .toList()));

@@ -75,6 +75,10 @@ public final class Seeds {
             Simulation slow = new Simulation(Scenario.drawForOpenSenders(seed), trace).amongSlowTrios();
             return (seed % 17 < 3 ? slow.withSavepoints() : slow).run();
         }
+        if (seed >= CopiersRun.FIRST_SEED) {
+            new CopiersRun(seed, trace).run();
+            return Tally.NONE;
+        }
         if (seed % 23 == 9) {
             playNewJob(Scenario.drawForRecords(seed), trace);
         }

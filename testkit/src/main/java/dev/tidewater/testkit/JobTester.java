@@ -7,6 +7,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Flow;
 import dev.tidewater.api.Headers;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.graph.Adoption;
 import dev.tidewater.api.graph.CodecFlaws;
 import dev.tidewater.api.graph.Combination;
 import dev.tidewater.api.graph.Graph;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// Runs a job in a unit test, with no broker. Time starts at 0 and moves only when the test moves it.
@@ -232,7 +234,7 @@ public final class JobTester {
         live.move();
     }
 
-    /// Everything that a sink has been given so far.
+    /// Everything that a sink has been given so far. In an adopted sink, each time is the record's timestamp.
     public <K, V> List<Emitted<K, V>> output(String topic, Codec<K> keyCodec, Codec<V> valueCodec) {
         return records(topic, keyCodec, valueCodec).stream()
                 .map(record -> new Emitted<>(
@@ -244,19 +246,20 @@ public final class JobTester {
 
     /// The same, with headers and tombstones.
     public <K, V> List<Written<K, V>> records(String topic, Codec<K> keyCodec, Codec<V> valueCodec) {
-        if (versions.stream()
+        Node.Sink sink = versions.stream()
                 .flatMap(version -> version.nodes().stream())
-                .noneMatch(
-                        node -> node instanceof Node.Sink sink && sink.topic().equals(topic))) {
-            throw new IllegalArgumentException("the job has no sink for topic '" + topic + "'");
-        }
-        List<Output> written = written(topic);
+                .flatMap(node -> node instanceof Node.Sink each ? Stream.of(each) : Stream.empty())
+                .filter(each -> each.namedTopic().equals(topic))
+                .findAny()
+                .orElseThrow(() -> new IllegalArgumentException("the job has no sink for topic '" + topic + "'"));
+        boolean isAdopted = sink.adopted() != null;
+        List<Output> written = written(sink.topic());
         return FixedDefaults.during(() -> written.stream()
                 .map(output -> new Written<K, V>(
                         Codecs.decode(registry.clientOf(keyCodec), requireNonNull(output.key())),
                         output.value() == null ? null : Codecs.decode(registry.clientOf(valueCodec), output.value()),
-                        output.headers(),
-                        output.timeMs()))
+                        isAdopted ? output.headers().filter(Adoption::isPassedOn) : output.headers(),
+                        isAdopted ? Adoption.timestampIn(output.headers(), output.timeMs()) : output.timeMs()))
                 .toList());
     }
 

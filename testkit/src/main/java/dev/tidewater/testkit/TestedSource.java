@@ -26,9 +26,15 @@ record TestedSource(Lane lane, Bridging bridging, Map<ByteBuffer, Long> changedM
 
     /// Whether a bridge that has passed over all records so far begins with this one.
     boolean beginsAt(long clockMs, long stampMs) {
-        return bridging.start() == null
-                || clockMs > 0
-                || !Instant.ofEpochMilli(stampMs).isBefore(bridging.start());
+        return clockMs > 0
+                || switch (bridging.start()) {
+                    case null -> true;
+                    // A test sends what the group has yet to read.
+                    case Bridging.Start.AtGroup _ -> true;
+                    case Bridging.Start.AtEnd _ -> false;
+                    case Bridging.Start.AtTime(Instant time) ->
+                        !Instant.ofEpochMilli(stampMs).isBefore(time);
+                };
     }
 
     Sent tick(long offset, long clockMs) {

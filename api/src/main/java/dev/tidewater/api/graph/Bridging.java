@@ -17,14 +17,20 @@ public record Bridging(
         @Nullable BridgeTime declaredTime,
         @Nullable ForeignCopies foreignCopies,
         @Nullable Table table,
-        @Nullable Instant start) {
+        @Nullable Start start) {
     /// What a keyed table adds. See [dev.tidewater.api.TableTime].
     public record Table(long delayMs, boolean loadsFirst) {}
 
     public static final Bridging UNDECLARED = new Bridging(null);
 
-    /// The start of a bridge that leaves out all history.
-    public static final Instant END = Instant.MAX;
+    /// Where a bridge begins when the job first gets its topic.
+    public sealed interface Start {
+        record AtTime(Instant time) implements Start {}
+
+        record AtEnd() implements Start {}
+
+        record AtGroup(String group) implements Start {}
+    }
 
     /// For a topic that brokers stamp, and for a job from before bridges had to declare it.
     private static final BridgeTime PROMPT =
@@ -42,8 +48,8 @@ public record Bridging(
         return new Bridging(declaredTime, copies, table, start);
     }
 
-    public Bridging from(Instant time) {
-        return new Bridging(declaredTime, foreignCopies, table, time);
+    public Bridging from(Start other) {
+        return new Bridging(declaredTime, foreignCopies, table, other);
     }
 
     public boolean isTable() {

@@ -72,7 +72,8 @@ public record GraphChange(Graph old, Graph declared, Set<String> dropped) {
                     case Node.Source _ -> Stream.of(GraphShape.nameOf(node));
                     case Node.Exchange exchange -> Stream.of("stage " + exchange.name());
                     case Node.Keyed keyed -> Stream.of("operator " + keyed.name());
-                    case Node.Sink sink -> Stream.of("sink " + sink.topic());
+                    case Node.Sink sink ->
+                        Stream.of((sink.adopted() == null ? "sink " : "adopted sink ") + sink.namedTopic());
                     case Node.Transform _ -> Stream.<String>empty();
                 })
                 .toList();
@@ -184,7 +185,11 @@ public record GraphChange(Graph old, Graph declared, Set<String> dropped) {
             if (stage.kind() != Wiring.Kind.EXCHANGE) {
                 uses.add(Map.entry(stage.name(), "an input"));
             }
-            stage.sinks().forEach(sink -> uses.add(Map.entry(sink.topic(), "a sink of " + stage.inWords())));
+            stage.sinks()
+                    .forEach(sink -> uses.add(
+                            sink.adopted() == null
+                                    ? Map.entry(sink.topic(), "a sink of " + stage.inWords())
+                                    : Map.entry(sink.adopted(), "an adopted sink of " + stage.inWords())));
         }
         return uses.stream()
                 .collect(groupingBy(Map.Entry::getKey, TreeMap::new, mapping(Map.Entry::getValue, toList())))

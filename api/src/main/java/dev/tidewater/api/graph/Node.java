@@ -66,7 +66,15 @@ public sealed interface Node {
     }
 
     /// Writes to a topic that no other node writes to.
-    record Sink(int id, int input, String topic, Codec<Object> codec, Kind kind) implements Node {
+    ///
+    /// @param adopted null unless the topic stages the records for this one; see [Adoption]
+    record Sink(
+            int id,
+            int input,
+            String topic,
+            Codec<Object> codec,
+            Kind kind,
+            @Nullable String adopted) implements Node {
         /// What its codec writes.
         public enum Kind {
             VALUES,
@@ -81,8 +89,17 @@ public sealed interface Node {
             codec = Schemas.underSubject(topic + "-value", () -> TopicCodecs.ofOutput(declared));
         }
 
+        public Sink(int id, int input, String topic, Codec<Object> codec, Kind kind) {
+            this(id, input, topic, codec, kind, null);
+        }
+
         public Sink(int id, int input, String topic, Codec<Object> codec) {
             this(id, input, topic, codec, Kind.VALUES);
+        }
+
+        /// The topic that the job's code has named.
+        public String namedTopic() {
+            return adopted == null ? topic : adopted;
         }
     }
 

@@ -34,7 +34,11 @@ public record Outgoing(Form storedForm) implements Codec<Object> {
 
     /// Without those that only Tidewater may write, which a job can meet in another job's output.
     public static Headers jobsOwn(Headers headers) {
-        return headers.filter(name -> !name.equals("tw") && !name.startsWith("tidewater."));
+        return headers.filter(Outgoing::isJobsOwn);
+    }
+
+    static boolean isJobsOwn(String header) {
+        return !header.equals("tw") && !header.startsWith("tidewater.");
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// All the stages and sinks that any version of a job has had. Ledgers, checkpoints and records know them by their
 /// places here, so an upgrade only ever appends. Each upgrade that does so makes a new revision, counted from 0.
@@ -58,7 +59,15 @@ public record Wiring(List<Stage> stages) {
     }
 
     /// An output topic, and the revision that added it.
-    public record Sink(String topic, int since, boolean compacted) {}
+    ///
+    /// @param adopted see [Node.Sink#adopted]
+    public record Sink(
+            String topic,
+            int since,
+            boolean compacted,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String adopted) {}
 
     /// That of a job's first version. Stages follow the order of their roots, and bridges come last.
     static Wiring of(List<Node> nodes) {
@@ -74,7 +83,7 @@ public record Wiring(List<Stage> stages) {
                     .filter(node -> node instanceof Node.Sink
                             && Graph.rootAmong(nodes, node.id()).id() == root)
                     .map(Node.Sink.class::cast)
-                    .map(sink -> new Sink(sink.topic(), 0, sink.kind() == Node.Sink.Kind.COMPACTED))
+                    .map(sink -> new Sink(sink.topic(), 0, sink.kind() == Node.Sink.Kind.COMPACTED, sink.adopted()))
                     .toList();
             if (nodes.get(root) instanceof Node.Exchange exchange) {
                 List<Integer> feeders = exchange.feeds().stream()
@@ -130,7 +139,7 @@ public record Wiring(List<Stage> stages) {
             Stage known = all.get(index);
             Stream<Sink> added = stage.sinks.stream()
                     .filter(sink -> !known.writes(sink.topic))
-                    .map(sink -> new Sink(sink.topic, next, sink.compacted));
+                    .map(sink -> new Sink(sink.topic, next, sink.compacted, sink.adopted));
             all.set(
                     index,
                     new Stage(

@@ -12,6 +12,11 @@ public final class KeyHash {
 
     private KeyHash() {}
 
+    /// The partition that Kafka's Java client picks for a key with this hash.
+    public static int partitionOf(int hash, int partitions) {
+        return (hash & Integer.MAX_VALUE) % partitions;
+    }
+
     public static int of(byte[] bytes, int offset, int length) {
         int hash = SEED ^ length;
         int at = offset;

@@ -3,6 +3,7 @@ package dev.tidewater.core.model;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.Partitioning;
+import dev.tidewater.api.graph.Adoption;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.graph.Rules;
@@ -203,9 +204,35 @@ public final class Layout {
         return names;
     }
 
+    public List<AdoptedSink> adoptedSinks() {
+        List<AdoptedSink> all = new ArrayList<>();
+        for (Stage stage : stages) {
+            for (Wiring.Sink sink : graph.wiring().stages().get(stage.index()).sinks()) {
+                if (sink.adopted() != null) {
+                    String copyLog = Adoption.copyLog(graph.name(), sink.adopted());
+                    all.add(new AdoptedSink(sink.adopted(), sink.topic(), copyLog, stage.sinkPartitions()));
+                }
+            }
+        }
+        return all;
+    }
+
+    /// Whether a topic is one of the two that an adopted sink has for itself.
+    public boolean servesAdoption(String topic) {
+        return adoptedSinks().stream()
+                .anyMatch(sink -> sink.staged().equals(topic) || sink.copyLog().equals(topic));
+    }
+
+    /// The existing topics, and the adopted ones.
+    private Set<String> foreignTopics() {
+        Set<String> names = existingTopics();
+        adoptedSinks().forEach(sink -> names.add(sink.topic()));
+        return names;
+    }
+
     /// Those, and its compacted sinks.
     public Set<String> compactableTopics() {
-        Set<String> names = existingTopics();
+        Set<String> names = foreignTopics();
         topics().stream().filter(Topic::isCompactedSink).forEach(sink -> names.add(sink.name()));
         return names;
     }
@@ -218,7 +245,7 @@ public final class Layout {
     /// The topics that can still be read and written once partitions have been added: existing ones, sources, sinks
     /// and the ledger. See [#hasGrown] for the sources.
     public Set<String> growingTopics() {
-        Set<String> names = existingTopics();
+        Set<String> names = foreignTopics();
         names.add(clusterLedger().topic());
         topics().stream()
                 .filter(topic -> topic.use() == Topic.Use.SINK || topic.use() == Topic.Use.SOURCE)
@@ -297,6 +324,8 @@ public final class Layout {
                             Topic.Use.SINK,
                             graph.wiring().compacts(sink.topic()))));
         }
+        // As a sink that no lane writes, a copy log is grown and taken over together with its staged sink.
+        adoptedSinks().forEach(sink -> add.accept(new Topic(sink.copyLog(), sink.partitions(), Topic.Use.SINK)));
         return List.copyOf(topics.values());
     }
 }

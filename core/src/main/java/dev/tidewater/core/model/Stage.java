@@ -71,7 +71,7 @@ public record Stage(
 
     /// The lane that Kafka's Java client picks for a key with this [KeyHash].
     public int laneOf(int keyHash) {
-        return (keyHash & Integer.MAX_VALUE) % lanes;
+        return KeyHash.partitionOf(keyHash, lanes);
     }
 
     /// The bin within its lane of a key with this [KeyHash]. Each bin is a range of hashes.

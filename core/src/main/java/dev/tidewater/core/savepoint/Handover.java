@@ -14,6 +14,7 @@ import dev.tidewater.core.bridge.TableStamps;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.model.AdoptedSink;
 import dev.tidewater.core.model.Annex;
 import dev.tidewater.core.model.Beginning;
 import dev.tidewater.core.model.Channel;
@@ -90,6 +91,14 @@ public record Handover(
         return starts;
     }
 
+    /// The topics that the savepoint's job has read, under these names.
+    public Set<String> topicsRead() {
+        return saved().stages().stream()
+                .filter(Handover::wasRead)
+                .map(SavedStage::name)
+                .collect(toSet());
+    }
+
     private static boolean wasRead(SavedStage stage) {
         return stage.kind() == Stage.Kind.SOURCE && !stage.lanes().isEmpty();
     }
@@ -147,6 +156,7 @@ public record Handover(
     private boolean keepsPlaces(Layout layout, Topic topic) {
         return topic.isCompactedSink()
                 || (topic.use() == Topic.Use.SINK
+                        && !layout.servesAdoption(topic.name())
                         && !topic.name().equals(layout.graph().rejectsTopic())
                         && !allowed.movesKeys());
     }
@@ -278,16 +288,16 @@ public record Handover(
     /// @param replaces whether the savepoint's job has stopped for good on this Kafka, and has the new one's name
     /// @throws RestoreRefusedException if the job must not start
     public void check(Layout layout, boolean replaces) {
+        if (!replaces) {
+            layout.adoptedSinks().forEach(this::demandUnwritten);
+        }
         for (Topic topic : takenBy(layout)) {
             if (topic.use() != Topic.Use.SINK) {
                 checkSource(layout, topic);
             } else if (replaces) {
                 checkSink(layout, requireNonNull(former), topic);
             } else {
-                throw new RestoreRefusedException(
-                        ("The sink %s has output of the job '%s', which could then come twice. Name a new sink. To go on in that one,"
-                                        + " restore a final savepoint under the same name, while that job's topics are still there.")
-                                .formatted(topic.name(), saved().name()));
+                throw outputTwiceIn(topic.name());
             }
         }
         for (SavedStage input : continuedBy(layout)) {
@@ -304,6 +314,21 @@ public record Handover(
                             isMovedTable(topic) && !allowed.wholeTables().contains(topic))
                     .forEach(topic -> checkNewInput(layout, topic));
         }
+    }
+
+    private void demandUnwritten(AdoptedSink sink) {
+        if (former != null
+                && former.adoptedSinks().stream()
+                        .anyMatch(old -> old.topic().equals(sink.topic()) && wasSink(old.staged()))) {
+            throw outputTwiceIn(sink.topic());
+        }
+    }
+
+    private RestoreRefusedException outputTwiceIn(String sink) {
+        return new RestoreRefusedException(
+                ("The sink %s has output of the job '%s', which could then come twice. Name a new sink. To go on in that one,"
+                                + " restore a final savepoint under the same name, while that job's topics are still there.")
+                        .formatted(sink, saved().name()));
     }
 
     private void checkSink(Layout layout, Layout old, Topic sink) {

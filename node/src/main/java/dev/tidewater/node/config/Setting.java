@@ -131,6 +131,11 @@ public final class Setting<T> {
             "how far back restore points reach, if less than input-retention");
     public static final Setting<Duration> SINK_RETENTION =
             of("sink-retention", Values::duration, null, "how long output is kept, at least, whatever its topics say");
+    public static final Setting<String> CONSUMER_GROUP = of(
+            "consumer-group",
+            text -> text,
+            null,
+            "the group that shows the bridges' progress; by default tidewater.JOB");
     public static final Setting<Duration> CLEANUP_INTERVAL =
             of("cleanup-interval", Setting::interval, "15s", "the time between rounds of collecting and trimming");
 

@@ -58,6 +58,7 @@ final class Endpoints {
     private final CoordinatorLoop loop;
     private final Supplier<List<String>> brokerProblems;
     private final Supplier<SchemaDesk> schemas;
+    private final AdoptionWatch adoptions;
     private volatile int foundRevision;
 
     Endpoints(
@@ -65,7 +66,9 @@ final class Endpoints {
             Supplier<VersionStore> versions,
             CoordinatorLoop loop,
             Supplier<List<String>> brokerProblems,
-            Supplier<SchemaDesk> schemas) {
+            Supplier<SchemaDesk> schemas,
+            AdoptionWatch adoptions) {
+        this.adoptions = adoptions;
         this.schemas = schemas;
         this.brokerProblems = brokerProblems;
         this.cluster = cluster;
@@ -146,7 +149,10 @@ final class Endpoints {
     }
 
     private StatusView status(Coordinator leader) {
-        return leader.status().with(brokerProblems.get()).with(schemas.get().problems());
+        return leader.status()
+                .with(brokerProblems.get())
+                .with(schemas.get().problems())
+                .with(adoptions.problems());
     }
 
     private Reply metrics(UnaryOperator<StatusView> shown) {
@@ -161,7 +167,8 @@ final class Endpoints {
                         ? Optional.of(new Metrics.Figures(
                                 shown.apply(status(leader)),
                                 leader.top(),
-                                schemas.get().view()))
+                                schemas.get().view(),
+                                adoptions.backlogs()))
                         : Optional.empty())
                 : Optional.empty();
         return Reply.text(Metrics.text(figures));
@@ -221,8 +228,11 @@ final class Endpoints {
 
     private Object acceptGap(Request request) {
         String topic = request.need("topic", text -> text);
-        return loop.command(
-                leader -> CompletableFuture.completedFuture(leader.gaps().accept(topic)));
+        List<String> ofSink = adoptions.accept(topic);
+        return !ofSink.isEmpty()
+                ? ofSink
+                : loop.command(leader ->
+                        CompletableFuture.completedFuture(leader.gaps().accept(topic)));
     }
 
     private Object setTimeBack(Request request) {

@@ -20,7 +20,7 @@ import java.util.function.Function;
 
 /// The status as Prometheus's metrics. A standby reports only that it is one, so nothing is counted twice.
 final class Metrics {
-    record Figures(StatusView status, TopView top, SchemasView schemas) {}
+    record Figures(StatusView status, TopView top, SchemasView schemas, List<AdoptionWatch.Backlog> backlogs) {}
 
     private final Scrape scrape = new Scrape();
 
@@ -33,6 +33,7 @@ final class Metrics {
         figures.ifPresent(known -> {
             metrics.cluster(known.status());
             metrics.schemas(known.schemas());
+            metrics.adoptions(known.backlogs());
             StageMetrics.addLoad(metrics.scrape, known.top());
         });
         return metrics.scrape.text();
@@ -86,6 +87,15 @@ final class Metrics {
                                 .orElse(0)
                         / 1000);
         one("registry_failures_total", "Requests to the registry that have failed.", schemas.failedRequests());
+    }
+
+    private void adoptions(List<AdoptionWatch.Backlog> backlogs) {
+        var records = scrape.family("adopted_sink_backlog_records", "Staged records that are not known to be copied.");
+        var stalled = scrape.family("adopted_sink_stalled_seconds", "How long some of them have got no further.");
+        for (AdoptionWatch.Backlog backlog : backlogs) {
+            records.add(Labels.of("topic", backlog.topic()), backlog.records());
+            stalled.add(Labels.of("topic", backlog.topic()), backlog.stalledMs() / 1000);
+        }
     }
 
     private void stuck(List<StuckView> inputs) {

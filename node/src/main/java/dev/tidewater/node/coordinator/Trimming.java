@@ -11,6 +11,7 @@ import dev.tidewater.kafka.TopicTrimmer;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.config.Setting;
+import dev.tidewater.node.job.AdoptedSinks;
 import dev.tidewater.node.job.JobRecord;
 import dev.tidewater.node.job.SharedTables;
 import dev.tidewater.node.job.StoredAmendments;
@@ -65,7 +66,7 @@ final class Trimming {
             attempt("input", () -> trimInput(spareBefore, expired));
             attempt("ledger records", () -> trimLedgers(expired));
             attempt("versions of shared tables", () -> trimTables(expired));
-            attempt("output", () -> trimSinks(ofSinks.keySet(), sinksFrom, expired));
+            attempt("output", () -> trimSinks(ofSinks.keySet(), withCopiers(sinksFrom), expired));
         } catch (IOException | RuntimeException e) {
             LOG.warn("Nothing is trimmed until the next round: {}", e.toString());
         }
@@ -86,6 +87,9 @@ final class Trimming {
         cluster.config()
                 .find(Setting.SINK_RETENTION)
                 .ifPresent(given -> topicsFor(Topic.Use.SINK).forEach(sink -> retentions.put(sink, given)));
+        topicsFor(Topic.Use.SINK)
+                .filter(cluster.layout()::servesAdoption)
+                .forEach(topic -> retentions.put(topic, cluster.config().get(Setting.INPUT_RETENTION)));
         retentions.keySet().removeIf(cluster.layout().graph().wiring()::compacts);
         return retentions;
     }
@@ -133,6 +137,14 @@ final class Trimming {
             leader.needs().onLedgersTrimmed(starts);
             return starts;
         });
+    }
+
+    /// Staged output stays until it has been copied.
+    private Map<Partition, Long> withCopiers(Map<Partition, Long> needed) {
+        Map<Partition, Long> all = new HashMap<>(needed);
+        AdoptedSinks.neededFrom(topics, cluster.layout())
+                .forEach((partition, offset) -> all.merge(partition, offset, Math::min));
+        return all;
     }
 
     /// A sink may have partitions that no lane writes to.

@@ -31,6 +31,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -108,7 +109,7 @@ public final class JobCreation {
         Graph graph = code.graphOfNewJob(params);
         TableTopics.prepare(graph, topics, config);
         String store = config.store();
-        Layout layout = new Layout(graph, spec(config, bridgedStarts(graph, topics)));
+        Layout layout = new Layout(graph, spec(config, bridgedStarts(graph, topics, Set.of())));
         BinRunner.check(layout);
         BridgeChoices.demand(graph, topics);
         String ledger = layout.clusterLedger().topic();
@@ -179,7 +180,8 @@ public final class JobCreation {
         return topics.endOffsets(layout.clusterLedger().topic()).stream().anyMatch(end -> end > 0);
     }
 
-    static Map<String, List<Long>> bridgedStarts(Graph graph, Topics topics) {
+    /// @param continued the topics in which a restored job goes on, whatever it declares
+    static Map<String, List<Long>> bridgedStarts(Graph graph, Topics topics, Set<String> continued) {
         Map<String, List<Long>> starts = new TreeMap<>();
         for (Node node : graph.nodes()) {
             if (node instanceof Node.Source source && source.bridgedTopic() != null) {
@@ -189,7 +191,9 @@ public final class JobCreation {
                             startsOf(
                                     graph.name(),
                                     source.bridgedTopic(),
-                                    source.bridging().start(),
+                                    continued.contains(source.bridgedTopic())
+                                            ? null
+                                            : source.bridging().start(),
                                     topics));
                 } catch (LogGapException e) {
                     throw new UserError(
@@ -200,14 +204,18 @@ public final class JobCreation {
         return starts;
     }
 
-    private static List<Long> startsOf(String job, String topic, @Nullable Instant start, Topics topics) {
+    private static List<Long> startsOf(String job, String topic, Bridging.@Nullable Start start, Topics topics) {
         List<Long> oldest = topics.startOffsets(topic);
-        if (start == null || start.isBefore(Instant.EPOCH)) {
-            return oldest;
-        }
-        if (start.equals(Bridging.END)) {
-            return StartSearch.stableEnds(topics, topic);
-        }
+        return switch (start) {
+            case null -> oldest;
+            case Bridging.Start.AtEnd _ -> StartSearch.stableEnds(topics, topic);
+            case Bridging.Start.AtGroup(String group) -> GroupStart.of(topics, topic, group);
+            case Bridging.Start.AtTime(Instant time) ->
+                time.isBefore(Instant.EPOCH) ? oldest : firstFrom(job, topic, time, topics);
+        };
+    }
+
+    private static List<Long> firstFrom(String job, String topic, Instant start, Topics topics) {
         if (start.isAfter(Instant.ofEpochMilli(CommandClock.ask(topics, job).earliestMs()))) {
             throw new UserError(
                     "The bridge of %s is to start at %s, which has yet to come. Create the job then, or use flow.startAtEnd."

@@ -230,8 +230,9 @@ public final class JobRestore implements AutoCloseable {
         TableTopics.prepare(graph, topics, config);
         Handover handover = KafkaFacts.handover(topics, config.kafka(), savepoint, former, request.allowed());
         List<String> reloaded = former == null ? List.of() : former.tablesToReload(graph, request.droppedState());
-        JobSpec sized =
-                JobCreation.spec(config, handover.bridgeStarts(JobCreation.bridgedStarts(graph, topics), reloaded));
+        JobSpec sized = JobCreation.spec(
+                config,
+                handover.bridgeStarts(JobCreation.bridgedStarts(graph, topics, handover.topicsRead()), reloaded));
         ReplacedJob old = replaced == null ? null : new ReplacedJob(replaced, topics, config.kafka());
         Runnable demandStopped = () -> Optional.ofNullable(old).ifPresent(job -> job.demandStoppedAt(saved, former));
         demandStopped.run();
@@ -267,6 +268,9 @@ public final class JobRestore implements AutoCloseable {
         new SharedTables(topics, layout)
                 .demandRows(savepoint.manifest(), request.allowed().wholeTables());
         handover.check(layout, old != null);
+        if (old != null) {
+            AdoptedSinks.demandCopied(topics, requireNonNull(former).layout(), layout);
+        }
         new SharedTables(topics, layout).check(savepoint);
         List<String> othersTopics = Stream.concat(
                         TopicClaims.checkFree(topics, layout, handover.takenBy(layout)).stream(),

@@ -41,6 +41,9 @@ public record SavepointSeal(
     private void put(
             SavepointWriter writer, SavedJob saved, List<Sighting> landmarks, Function<SharedTables, SavedTables> cut)
             throws IOException {
+        if (saved.stopped()) {
+            AdoptedSinks.awaitCopies(topics, layout);
+        }
         SharedTables tables = new SharedTables(topics, layout);
         SavedSchemas schemas = versions.schemasToSave(topics);
         writer.seal(tables.addTo(writer, schemas.addTo(writer, versions.copyTo(writer, saved)), () -> cut.apply(tables))

@@ -2,6 +2,7 @@ package dev.tidewater.node.job;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.tidewater.api.graph.Adoption;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.bridge.Leftovers;
 import dev.tidewater.core.log.Partition;
@@ -26,6 +27,8 @@ import org.apache.kafka.common.acl.AclOperation;
 /// the other job's output for its own and skip results. Anywhere else, the other job's copies would count as events.
 final class TopicClaims {
     private static final String SCRATCH = FenceSelfTest.topic("");
+
+    private static final String ADOPT = "To write to it as it is, use sink(topic, value, codec).adopt().";
 
     private TopicClaims() {}
 
@@ -76,9 +79,11 @@ final class TopicClaims {
                 for (Topic topic : added) {
                     if (existing.contains(topic.name())
                             && endsOf(kafka, log, topic.name()).stream().anyMatch(end -> end > 0)) {
-                        throw new UserError(
-                                "This version adds the topic %s, which has been written to before. Delete it, or name another."
-                                        .formatted(topic.name()));
+                        throw new UserError("This version adds the topic %s, which has been written to before. %s"
+                                .formatted(topic.name(), adviceFor(layout, topic)));
+                    }
+                    if (existing.contains(topic.name())) {
+                        demandNoIdlePartitions(kafka, layout, topic);
                     }
                 }
             } catch (UserError e) {
@@ -135,6 +140,7 @@ final class TopicClaims {
         TopicNames.clashIn(layout).ifPresent(name -> {
             throw new UserError("The job needs the name %s for a topic of its own. Name another.".formatted(name));
         });
+        AdoptedSinks.demandUsable(kafka, layout);
         Set<String> jobs = existing.stream()
                 .flatMap(name -> Stream.of(".job", SCRATCH)
                         .filter(suffix -> name.endsWith(suffix) && kafka.may(AclOperation.READ, name))
@@ -178,6 +184,7 @@ final class TopicClaims {
         List<Long> ends = endsOf(kafka, log, name);
         if (ends.stream().allMatch(end -> end == 0)) {
             checkLabels(kafka, layout, List.of(topic));
+            demandNoIdlePartitions(kafka, layout, topic);
             return;
         }
         if (name.equals(layout.graph().rejectsTopic())) {
@@ -186,8 +193,8 @@ final class TopicClaims {
                             .formatted(name));
         }
         if (!isForProducers(layout, name)) {
-            throw new UserError("The job writes to %s, which has been written to before. Delete it, or name another."
-                    .formatted(name));
+            throw new UserError("The job writes to %s, which has been written to before. %s"
+                    .formatted(name, adviceFor(layout, topic)));
         }
         String advice = "Name another topic; to read that one, use flow.bridge.";
         if (kafka.startOffsets(name).stream().anyMatch(start -> start > 0)) {
@@ -205,9 +212,29 @@ final class TopicClaims {
         }
     }
 
+    private static String adviceFor(Layout layout, Topic topic) {
+        return isNamedSink(layout, topic) ? ADOPT + " Or delete it, or name another." : "Delete it, or name another.";
+    }
+
+    /// Its keys would not lie where its consumers look for them.
+    private static void demandNoIdlePartitions(Topics kafka, Layout layout, Topic topic) {
+        int partitions = kafka.identify(topic.name()).partitions();
+        if (isNamedSink(layout, topic) && partitions > topic.partitions()) {
+            throw new UserError("The sink %s has %d partitions, of which the job would use only %d. %s Or delete it."
+                    .formatted(topic.name(), partitions, topic.partitions(), ADOPT));
+        }
+    }
+
+    private static boolean isNamedSink(Layout layout, Topic topic) {
+        return topic.use() == Topic.Use.SINK
+                && isUsers(layout, topic)
+                && !topic.name().equals(layout.graph().rejectsTopic());
+    }
+
     /// Whether users' programs write or read a topic of the job.
     static boolean isUsers(Layout layout, Topic topic) {
-        return topic.use() == Topic.Use.SINK || isForProducers(layout, topic.name());
+        return (topic.use() == Topic.Use.SINK && !layout.servesAdoption(topic.name()))
+                || isForProducers(layout, topic.name());
     }
 
     static boolean isForProducers(Layout layout, String topic) {
@@ -238,6 +265,11 @@ final class TopicClaims {
             }
         }
         for (Topic topic : layout.topics()) {
+            if (other.topics().containsKey(Adoption.stagedTopic(other.name(), topic.name()))
+                    && topic.use() == Topic.Use.SINK) {
+                throw new UserError(
+                        "The job '%s' has adopted the topic %s. %s".formatted(other.name(), topic.name(), ADOPT));
+            }
             if (owns(other, topic.name())) {
                 throw new UserError(
                         "The topic %s belongs to the job '%s'. Name another; to read that one, use flow.bridge."

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.guard.JobProcess;
 import dev.tidewater.broker.Restart;
+import dev.tidewater.core.log.Partition;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.RecordWatch;
 import dev.tidewater.node.config.Config;
@@ -23,12 +24,14 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /// A running worker. It has writers for each layout that the job's record names.
 public final class WorkerNode {
     private final Writers.Host host;
     private final Cluster first;
+    private final Copying copying = new Copying(() -> withOutput().cluster, this::stagedPartitions);
 
     /// By incarnation.
     private final ConcurrentNavigableMap<Integer, Writers> layouts = new ConcurrentSkipListMap<>();
@@ -57,6 +60,7 @@ public final class WorkerNode {
         config.find(Setting.HEALTH_PORT)
                 .ifPresent(port ->
                         HealthServer.start(new InetSocketAddress(config.get(Setting.LISTEN), port), this::isReady));
+        copying.start();
         new RecordWatch(cluster, this::heed, _ -> {}).start();
     }
 
@@ -108,9 +112,18 @@ public final class WorkerNode {
         }
     }
 
-    /// Those of the layout that has the output.
+    private Writers withOutput() {
+        return layouts.firstEntry().getValue();
+    }
+
     private List<EventLoop> loops() {
-        return layouts.firstEntry().getValue().loops;
+        return withOutput().loops;
+    }
+
+    private Set<Partition> stagedPartitions() {
+        return loops().stream()
+                .flatMap(loop -> loop.stagedPartitions().stream())
+                .collect(Collectors.toSet());
     }
 
     /// Whether the leader knows all of its writers.
@@ -121,5 +134,6 @@ public final class WorkerNode {
     /// Hands its bins over if it can, and returns when the process may end. A successor's bins are taken over.
     public void leave() {
         new Departure(host.name(), loops(), first).run(first.config().get(Setting.LEAVE_TIMEOUT));
+        copying.release();
     }
 }

@@ -27,8 +27,14 @@ class EndpointsTest {
     /// Of a coordinator that has not yet reached Kafka.
     private final Cluster cluster = new Cluster(Config.empty());
 
-    private final List<Route> routes =
-            new Endpoints(cluster, cluster::versions, new CoordinatorLoop(), List::of, () -> fail("no desk")).routes();
+    private final List<Route> routes = new Endpoints(
+                    cluster,
+                    cluster::versions,
+                    new CoordinatorLoop(),
+                    List::of,
+                    () -> fail("no desk"),
+                    new AdoptionWatch(cluster, () -> false))
+            .routes();
 
     @Test
     void theManualListsExactlyTheRoutesAndTheirArguments() throws IOException {

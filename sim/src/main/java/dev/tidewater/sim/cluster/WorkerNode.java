@@ -11,6 +11,8 @@ import dev.tidewater.sim.world.Actor;
 import dev.tidewater.sim.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /// A worker process: a few writers over one disk.
 public final class WorkerNode implements Node {
@@ -73,10 +75,19 @@ public final class WorkerNode implements Node {
     public void start() {
         if (!isRunning()) {
             readRecord();
+            layout.adoptedSinks()
+                    .forEach(sink ->
+                            new CopierThread(cluster.world().brokers(), machine, sink, this::stagedPartitions).start());
         }
         while (threads.size() < cluster.world().setup().threads()) {
             threads.add(new WriterThread(cluster, this, threads.size(), true));
         }
+    }
+
+    private Set<Partition> stagedPartitions() {
+        return threads.stream()
+                .flatMap(thread -> thread.stagedPartitions.stream())
+                .collect(Collectors.toSet());
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.tidewater.sim.cluster;
 
 import dev.tidewater.api.guard.Guard;
+import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.Link;
 import dev.tidewater.core.message.WorkerMessage;
@@ -14,6 +15,7 @@ import dev.tidewater.sim.world.Scheduler;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// Drives one [Worker] until it retires, and is its link to the coordinators.
@@ -33,6 +35,7 @@ public final class WriterThread implements Link {
     private final Queue<CoordinatorMessage> inbox = new ArrayDeque<>();
     private @Nullable CoordinatorNode leader;
     private WorkerMessage.@Nullable Heartbeat heartbeat;
+    Set<Partition> stagedPartitions = Set.of();
     private long term;
     private boolean leaving;
     private boolean ceasing;
@@ -61,6 +64,7 @@ public final class WriterThread implements Link {
                 this,
                 node.machine());
         worker.setExporter(cluster.archive().exporterOf(actor));
+        worker.onStagedPartitions(own -> stagedPartitions = own);
         cluster.register(writer.id(), this);
         world.scheduler().note(() -> writer + " starts");
         actor.start(this::dutyCycle);

@@ -42,7 +42,10 @@ public final class Ledgers {
         brokers.partition(layout.clusterLedger())
                 .observe(stored -> scheduler.note(() -> "cluster ledger " + text(stored)));
         for (Topic topic : layout.topics()) {
-            for (int index = 0; topic.use() == Topic.Use.SINK && index < topic.partitions(); index++) {
+            boolean hasOutput = topic.use() == Topic.Use.SINK
+                    && layout.adoptedSinks().stream()
+                            .noneMatch(sink -> sink.copyLog().equals(topic.name()));
+            for (int index = 0; hasOutput && index < topic.partitions(); index++) {
                 SimPartition sink = brokers.partition(new Partition(topic.name(), index));
                 sink.observe(stored -> onSinkRecord(sink, stored));
             }

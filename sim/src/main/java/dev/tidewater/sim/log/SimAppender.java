@@ -30,6 +30,10 @@ final class SimAppender implements Appender {
     private final SimLog log;
     private final SimPartition partition;
     private final Queue<Payload> unacknowledged = new ArrayDeque<>();
+
+    /// The timestamps of those that are dated.
+    private final Queue<Long> datesMs = new ArrayDeque<>();
+
     private long acknowledged;
     private @Nullable Landmark last;
     private long backlogBytes;
@@ -62,6 +66,12 @@ final class SimAppender implements Appender {
             // The linger lets a pause or a crash fall between the decision to send and the sending.
             log.actor.postAfter(log.dice.between(0, 300) * US, this::sendNext);
         }
+    }
+
+    @Override
+    public void appendDated(long timestampMs, Slice key, Slice value, Header... headers) {
+        datesMs.add(timestampMs);
+        append(key, value, headers);
     }
 
     private static byte @Nullable [] copy(Slice bytes) {
@@ -126,6 +136,8 @@ final class SimAppender implements Appender {
             usedNs = CLOSED;
             send(batch);
         };
+        List<Long> dated = datesMs.stream().limit(batch.size()).toList();
+        Landmark previous = last;
         long bytes = batch.stream().mapToLong(Payload::bytes).sum();
         log.send(
                 partition,
@@ -135,7 +147,9 @@ final class SimAppender implements Appender {
                         partition.forgetBatches(log.producerId());
                     }
                     long before = partition.end();
-                    boolean accepted = partition.append(log.producerId(), sequence, batch);
+                    // Kafka refuses a batch that would leave a gap in its producer's sequence.
+                    boolean leavesGap = !dated.isEmpty() && previous != null && partition.hasLost(previous);
+                    boolean accepted = !leavesGap && partition.append(log.producerId(), sequence, batch, dated);
                     Landmark landed = partition.end() > before ? partition.landmarkAt(partition.end() - 1) : last;
                     log.reply(partition, retry, accepted ? () -> onAcknowledged(batch, landed) : this::onFenced);
                 }));
@@ -149,6 +163,7 @@ final class SimAppender implements Appender {
         partition.stampAheadMs().ifPresent(log::onStamped);
         acknowledged += batch.size();
         batch.forEach(_ -> backlogBytes -= unacknowledged.remove().bytes());
+        batch.forEach(_ -> datesMs.poll());
         waitingSinceNs = unacknowledged.isEmpty() ? SimLog.NOT_WAITING : log.nowNs();
         if (!unacknowledged.isEmpty()) {
             sendNext();

@@ -281,7 +281,9 @@ public final class SimPartition {
     }
 
     /// Appends a batch unless it is a repeat. Returns false if its producer is fenced.
-    boolean append(long producer, long sequence, List<Payload> batch) {
+    ///
+    /// @param datesMs the records' own timestamps, if they have any
+    boolean append(long producer, long sequence, List<Payload> batch, List<Long> datesMs) {
         Long fencedNs = fencedAtNs.get(producer);
         if (fencedNs != null && scheduler.nowNs() - fencedNs < fenceMemoryNs.getAsLong()) {
             return false;
@@ -289,7 +291,10 @@ public final class SimPartition {
         if (sequence >= nextSequences.getOrDefault(producer, 0L)) {
             nextSequences.put(producer, sequence + batch.size());
             long timestampMs = clock.applyAsLong(scheduler.wallMs());
-            batch.forEach(payload -> add(timestampMs, producer, payload));
+            for (int index = 0; index < batch.size(); index++) {
+                boolean isDated = producersClock != null && !datesMs.isEmpty();
+                add(isDated ? datesMs.get(index) : timestampMs, producer, batch.get(index));
+            }
             lastOffsets.put(producer, end - 1);
         }
         return true;

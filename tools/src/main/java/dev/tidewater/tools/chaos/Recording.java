@@ -64,6 +64,16 @@ record Recording(Map<Partition, Tape> acknowledged, Map<Partition, Tape> doubtfu
             }
 
             @Override
+            public int partitions(String topic, int atFirst) {
+                return logs.partitions(topic, atFirst);
+            }
+
+            @Override
+            public String topicId(String topic) {
+                return logs.topicId(topic);
+            }
+
+            @Override
             public Cursor open(Partition partition, long offset) {
                 return received.containsKey(partition) ? of(received, partition).open() : logs.open(partition, offset);
             }

@@ -14,6 +14,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 
 /// Reads with Kafka's own consumer, so that a fault in the engine's client cannot hide itself.
 public record KafkaLogs(StockKafka kafka) implements Logs {
@@ -25,6 +27,24 @@ public record KafkaLogs(StockKafka kafka) implements Logs {
     @Override
     public int partitions(String topic, int atFirst) {
         return Math.max(atFirst, kafka.partitions(topic).size());
+    }
+
+    @Override
+    public String topicId(String topic) {
+        var described =
+                StockKafka.await(kafka.admin().describeTopics(List.of(topic)).allTopicNames());
+        return requireNonNull(described.get(topic)).topicId().toString();
+    }
+
+    @Override
+    public boolean isCompacted(String topic) {
+        ConfigResource resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+        var settings = StockKafka.await(
+                kafka.admin().describeConfigs(List.of(resource)).all());
+        return requireNonNull(settings.get(resource))
+                .get(TopicConfig.CLEANUP_POLICY_CONFIG)
+                .value()
+                .contains(TopicConfig.CLEANUP_POLICY_COMPACT);
     }
 
     @Override

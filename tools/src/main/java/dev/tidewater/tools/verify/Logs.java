@@ -16,6 +16,16 @@ public interface Logs {
         return atFirst;
     }
 
+    /// See [dev.tidewater.core.log.Log#topicId].
+    default String topicId(String topic) {
+        return topic;
+    }
+
+    /// Whether Kafka may compact a topic that is not the job's.
+    default boolean isCompacted(String topic) {
+        return false;
+    }
+
     Cursor open(Partition partition, long offset);
 
     /// Also shows the records of aborted transactions, if these logs have any.

@@ -53,6 +53,16 @@ final class SplicedLogs implements Logs {
     }
 
     @Override
+    public String topicId(String topic) {
+        return logs.topicId(topic);
+    }
+
+    @Override
+    public boolean isCompacted(String topic) {
+        return logs.isCompacted(topic);
+    }
+
+    @Override
     public Cursor openWithAborted(Partition partition, long offset) {
         return logs.openWithAborted(partition, offset);
     }

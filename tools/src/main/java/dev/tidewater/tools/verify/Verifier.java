@@ -227,6 +227,9 @@ public final class Verifier {
             }
             second.join();
         }
+        if (shard.has(0)) {
+            AdoptedCheck.run(scope);
+        }
         return scope.verdict().build();
     }
 

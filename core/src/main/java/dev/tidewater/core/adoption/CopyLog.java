@@ -1,0 +1,77 @@
+package dev.tidewater.core.adoption;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.LogReader;
+import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.model.Json;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/// Follows the [CopyState] of one staged partition, and changes it by compare-and-set.
+public final class CopyLog implements AutoCloseable {
+    private final Log log;
+    private final Partition partition;
+    private final CompletableFuture<Long> end;
+    private @Nullable StateSearch search;
+    private @Nullable LogReader reader;
+    private CopyState state = CopyState.NONE;
+    private long proposedAt = -1;
+
+    public CopyLog(Log log, Partition partition) {
+        this.log = log;
+        this.partition = partition;
+        this.end = log.provenEnd(partition);
+    }
+
+    /// Reads what has arrived. Returns whether the [#state] is known, and shows the outcome of the last proposal.
+    ///
+    /// @throws dev.tidewater.core.log.LogGapException if the log cannot be read
+    public boolean catchUp() {
+        if (reader == null) {
+            if (!Answers.hasCome(end)) {
+                return false;
+            }
+            search = search == null ? new StateSearch(log, partition, end.resultNow()) : search;
+            CopyState last = search.result();
+            if (last == null) {
+                return false;
+            }
+            state = last;
+            reader = log.read(partition, end.resultNow(), Log.Isolation.REPLICATED);
+        }
+        for (LogRecord record; (record = reader.peek()) != null; reader.advance()) {
+            state = Objects.requireNonNullElse(CopyState.of(record), state);
+        }
+        return reader.position() > proposedAt;
+    }
+
+    public CopyState state() {
+        return state;
+    }
+
+    /// All records before this offset have been read.
+    long position() {
+        return reader == null ? 0 : reader.position();
+    }
+
+    /// It has no effect if any other record gets in first. It follows a [#catchUp] that has returned true.
+    public void propose(CopyState next) {
+        proposedAt = requireNonNull(reader).position();
+        log.appender(partition).append(new Slice(), Slice.of(Json.write(next.placedAt(proposedAt))));
+    }
+
+    @Override
+    public void close() {
+        if (search != null) {
+            search.close();
+        }
+        if (reader != null) {
+            reader.close();
+        }
+    }
+}
