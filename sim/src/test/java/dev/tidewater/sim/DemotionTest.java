@@ -14,7 +14,6 @@ import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.cluster.WorkerNode;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Machine;
-import dev.tidewater.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -210,7 +209,7 @@ class DemotionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"50, 1000", "200, 1500"})
+    @CsvSource({"50, 700", "200, 700"})
     void aSecondSlowWorkerLosesItsBinsAsSoonAsTheFirst(long periodMs, long withinMs) {
         for (WorkerNode worker : scene.cluster.workers().subList(0, 2)) {
             long fromMs = scene.nowMs();
@@ -236,13 +235,12 @@ class DemotionTest {
         var _ = victim.machine().throttle(periodMs * MS);
         scene.feed(15, 100);
         assertThat(view().bins()).isZero();
-        assertThat(scene.waitMs(LoadedScene.EXTRAS, 1, fromMs + 2_500, fromMs + 14_000))
+        assertThat(scene.waitMs(LoadedScene.EXTRAS, 1, fromMs + 1_000, fromMs + 14_000))
                 .isLessThan(PROMPT_MS);
     }
 
     /// The others are slowed five times, and keep up with their own bins. It is slowed forty times.
     @Test
-    @KnownBug(id = "slow-1", failsWith = "the slow worker's bins")
     void aSlowWorkerAmongBusyOnesSoonLosesItsBins() {
         scene.cluster.workers().stream().skip(1).forEach(worker -> {
             var _ = worker.machine().throttle(25 * MS);

@@ -46,6 +46,10 @@ class HotWorkersTest {
 
     /// Sends each lane so many times its usual load.
     private void feed(LoadedScene scene, int seconds, double... times) {
+        feedMs(scene, seconds * 1_000, times);
+    }
+
+    private void feedMs(LoadedScene scene, int durationMs, double... times) {
         Map<Integer, List<String>> keys = IntStream.range(0, KEYS)
                 .mapToObj(number -> "k" + number)
                 .collect(Collectors.groupingBy(name -> {
@@ -53,7 +57,7 @@ class HotWorkersTest {
                     return scene.world.layout().stage(0).laneOf(KeyHash.of(key, 0, key.length));
                 }));
         double[] owed = new double[times.length];
-        for (int ms = 0; ms < seconds * 1_000; ms++) {
+        for (int ms = 0; ms < durationMs; ms++) {
             for (int lane = 0; lane < times.length; lane++) {
                 List<String> own = keys.getOrDefault(lane, List.of());
                 for (owed[lane] += times[lane] * USUAL_PER_SECOND / 1_000; owed[lane] >= 1; owed[lane]--) {
@@ -76,10 +80,10 @@ class HotWorkersTest {
             feed(scene, 12, 3, 1, 1, 1);
 
             assertThat(scene.waitMs(LoadedScene.ANSWERS, 1, fromMs, fromMs + 11_000))
-                    .isLessThan(300);
+                    .isLessThan(150);
             // A later stage waits for that, and then for its tenth of the full thread.
             assertThat(scene.waitMs(LoadedScene.EXTRAS, 1, fromMs, fromMs + 11_000))
-                    .isLessThan(450);
+                    .isLessThan(250);
             for (String sink : List.of(LoadedScene.ANSWERS, LoadedScene.EXTRAS)) {
                 assertThat(scene.waitMs(sink, 0.99, fromMs + 2_000, fromMs + 11_000))
                         .isLessThan(50);
@@ -173,6 +177,20 @@ class HotWorkersTest {
                 scene.scheduler.after(pauseMs * MS, machine::resume);
             });
             feed(scene, 20, 1.4, 1, 1, 1);
+            assertThat(scene.leader().moves()).isEmpty();
+        }
+    }
+
+    /// What was held back comes all at once, and fills the thread for a moment.
+    @ParameterizedTest
+    @ValueSource(ints = {300, 500})
+    void norDoesAProducerThatStalls(int stallMs) {
+        try (LoadedScene scene = warmScene(Extra.NOTHING, true)) {
+            for (int stall = 0; stall < 4; stall++) {
+                feedMs(scene, stallMs, 0, 1, 1, 1);
+                feedMs(scene, 10, stallMs / 10.0, 1, 1, 1);
+                feedMs(scene, 3_130, 1, 1, 1, 1);
+            }
             assertThat(scene.leader().moves()).isEmpty();
         }
     }

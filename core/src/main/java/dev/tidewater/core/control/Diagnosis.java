@@ -22,10 +22,14 @@ final class Diagnosis {
     private static final double PAUSE_SHARE = 0.4;
     /// A thread that is denied this share of the time is hardly running. A sleep hides up to half of a stop.
     private static final double MOSTLY_DENIED = 0.35;
-    /// One that is denied so much is no chance, however busy the machines are.
-    private static final double WHOLLY_DENIED = 0.85;
-    /// So many reports in a row show a grave fault.
+    /// One that is denied so much of the time for which it has work is no chance, however busy the machines are.
+    private static final double WHOLLY_DENIED = 0.8;
+    /// It has to lose so many times the target in that way, besides its longest stop.
+    private static final int STOPPED_TARGETS = 3;
+    /// So many reports in a row show a grave fault, if they cover so long.
     private static final int FEW = 3;
+
+    private static final long FEW_MS = 500;
     /// A delay of so many times the target is grave.
     private static final int GRAVE_TARGETS = 6;
     /// A smaller delay has to show in the means of [#FEW] spans of so many reports.
@@ -53,19 +57,24 @@ final class Diagnosis {
 
     /// Its thread is stopped again and again. Most mild spells end within ten seconds, so those are waited out.
     private Optional<Finding> stutter(Gauge owner, Peers peers, Supplier<Standbys> standbys) {
-        if (pauses(owner, FEW) < FEW) {
+        int run = owner.run(this::hasPause);
+        int few = Math.max(FEW, owner.covering(FEW_MS));
+        boolean isStopped = isStopped(owner, Math.min(run, few));
+        if (run < few && !isStopped) {
             return Optional.empty();
         }
-        double denied = owner.share(FEW, Effort::deniedUs);
+        // The first report of a run began before the fault.
+        int reports = run > few || !isStopped ? few : run - 1;
+        double denied = owner.share(reports, Effort::deniedUs);
         boolean isGrave = isStarvedAlone(denied, peers);
-        long pauseMs = owner.mean(0, FEW, Vitals::pauseMs);
-        if (!(isGrave ? standsOut(owner, peers) : pauses(owner, Gauge.KEPT) >= 0.8 * Gauge.KEPT)
+        long pauseMs = owner.mean(0, reports, Vitals::pauseMs);
+        if (!(isGrave ? isStopped || standsOut(owner, few, peers) : pauses(owner, Gauge.KEPT) >= 0.8 * Gauge.KEPT)
                 || pauseMs <= LATER * peers.median(Figure.PAUSE_MS)) {
             return Optional.empty();
         }
         // A call that blocks stops the standby too. But no call keeps a thread from being woken.
         List<Watched> others = standbys.get().writers();
-        boolean isMachine = 2 * owner.share(FEW, Effort::oversleptUs) > denied
+        boolean isMachine = 2 * owner.share(reports, Effort::oversleptUs) > denied
                 || pauseMs > LATER * peers.worst(others, Figure.PAUSE_MS);
         return !isMachine || others.isEmpty()
                 ? Optional.empty()
@@ -73,6 +82,16 @@ final class Diagnosis {
                         isGrave ? Verdict.CRIPPLED : Verdict.ERRATIC,
                         "%s, and its thread keeps being stopped for %d ms"
                                 .formatted(Bottleneck.PROCESSOR.text(), pauseMs)));
+    }
+
+    /// Whether it has hardly run since the first of some reports, and not because of one pause.
+    private boolean isStopped(Gauge owner, int reports) {
+        ToLongFunction<Vitals> deniedUs = report -> report.effort().deniedUs();
+        double awake =
+                owner.share(reports - 1, effort -> effort.eventsUs() + effort.backgroundUs() + effort.standbyUs());
+        return reports > 1
+                && owner.share(reports - 1, Effort::deniedUs) >= Math.max(0.5, WHOLLY_DENIED * awake)
+                && owner.sum(reports, deniedUs) - owner.most(reports, deniedUs) >= STOPPED_TARGETS * targetMs * 1_000;
     }
 
     /// Where most machines are short of time, one stands out only if it runs for under half as long as they do.
@@ -85,15 +104,18 @@ final class Diagnosis {
     }
 
     /// Where all machines pause now and then, a few pauses in a row are chance, and it takes two seconds of them.
-    private boolean standsOut(Gauge owner, Peers peers) {
+    private boolean standsOut(Gauge owner, int few, Peers peers) {
         double usualMs = peers.median(Figure.LONGEST_PAUSE_MS);
-        return owner.howMany(FEW, report -> report.pauseMs() > LATER * usualMs) == FEW
-                || owner.share(FEW, Effort::deniedUs) >= WHOLLY_DENIED
+        return owner.howMany(few, report -> report.pauseMs() > LATER * usualMs) == few
                 || pauses(owner, 2 * Gauge.SECOND) == 2 * Gauge.SECOND;
     }
 
     private int pauses(Gauge gauge, int reports) {
-        return gauge.howMany(reports, report -> report.pauseMs() > PAUSE_SHARE * targetMs);
+        return gauge.howMany(reports, this::hasPause);
+    }
+
+    private boolean hasPause(Vitals report) {
+        return report.pauseMs() > PAUSE_SHARE * targetMs;
     }
 
     private Optional<Finding> lateness(Gauge owner, Peers peers, Supplier<Standbys> standbys) {

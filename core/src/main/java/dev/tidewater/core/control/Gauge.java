@@ -25,6 +25,9 @@ final class Gauge {
 
     private static final double MOST_BACKLOG = 0.5;
 
+    /// So many times its former events are a surge.
+    private static final double SURGE = 1.4;
+
     private final Vitals[] ring = new Vitals[KEPT];
     private int newest;
     private int count;
@@ -69,6 +72,38 @@ final class Gauge {
     /// For how many reports it has been busy with the bins that it has now.
     int busyReports() {
         return Math.min(busyRun, fresh);
+    }
+
+    /// How many of the last reports pass a test, with no break.
+    int run(Predicate<Vitals> test) {
+        int run = 0;
+        while (run < count && test.test(report(run))) {
+            run++;
+        }
+        return run;
+    }
+
+    /// How many of the last reports it takes to cover so long, since some may have come early.
+    int covering(long spanMs) {
+        int reports = 0;
+        for (long leftUs = spanMs * 1_000; leftUs > 0 && reports < count; reports++) {
+            leftUs -= report(reports).effort().spanUs();
+        }
+        return reports;
+    }
+
+    /// Whether it has turned busy because more input comes than before. The burst that follows a stall of a producer or
+    /// a broker only makes up for the lull, and a thread that is denied its core gets through less.
+    boolean isInSurge() {
+        int usualAge = busyReports() + SECOND;
+        if (!has(usualAge + SECOND)) {
+            return false;
+        }
+        ToLongFunction<Vitals> events = report -> report.effort().events();
+        ToLongFunction<Vitals> spanUs = report -> report.effort().spanUs();
+        double usualRate = sum(usualAge, 2 * SECOND, events) / (double) sum(usualAge, 2 * SECOND, spanUs);
+        double lull = usualRate * sum(busyReports(), SECOND, spanUs) - sum(busyReports(), SECOND, events);
+        return sum(busyReports(), events) - Math.max(0, lull) >= SURGE * usualRate * sum(busyReports(), spanUs);
     }
 
     /// Over its last second, or over less if it has turned busy or lost bins in that time.
@@ -132,7 +167,7 @@ final class Gauge {
         return (int) sum(reports, report -> test.test(report) ? 1 : 0);
     }
 
-    private long sum(int reports, ToLongFunction<Vitals> figure) {
+    long sum(int reports, ToLongFunction<Vitals> figure) {
         return sum(0, reports, figure);
     }
 

@@ -33,7 +33,7 @@ final class Relief {
 
     /// For how long an excess lasts before it is copied, and how long the writer then rests.
     private static final long PATIENCE_MS = 20_000;
-    /// The same where output is late meanwhile.
+    /// The same where output is late meanwhile. A crippled writer only rests.
     private static final long URGENT_PATIENCE_MS = 2_000;
     /// Planning a copy looks at every bin, and the next has to count on it.
     private static final long BETWEEN_COPIES_MS = 3_000;
@@ -43,6 +43,11 @@ final class Relief {
 
     /// Events that take this share of a thread are about to queue, though they may not be late yet.
     private static final double SATURATED = 0.85;
+
+    /// A thread that has been busy for less time is hot only in a surge.
+    private static final long SURE_MS = 500;
+    /// One that is neither late nor saturated has to be busy for so long.
+    private static final long LASTING_MS = 1_100;
 
     private record Moved(long timeMs, Slot from, LaneId lane, BinSet bins) {}
 
@@ -62,6 +67,9 @@ final class Relief {
         if (gauge.busyReports() < 3) {
             return false;
         }
+        if (gauge.isInSurge() && gauge.share(3, Effort::eventsUs) >= Vitals.BUSY && gauge.load() > SATURATED) {
+            return true;
+        }
         if (gauge.isInClosing() && gauge.busyReports() < CLOSING_REPORTS) {
             return false;
         }
@@ -69,11 +77,14 @@ final class Relief {
         if (gauge.howMany(2 * Gauge.SECOND, report -> report.pauseMs() > 2 * targetMs) == 1) {
             return false;
         }
+        if (gauge.busyReports() < gauge.covering(SURE_MS)) {
+            return false;
+        }
         boolean isLate = gauge.report(0).effort().behindMs() > targetMs;
         if (isLate || gauge.share(3, Effort::eventsUs) >= SATURATED) {
             return gauge.load() > Shedding.ROOMY;
         }
-        return gauge.busyReports() > Gauge.SECOND && gauge.load() > Shedding.HOT;
+        return gauge.busyReports() >= gauge.covering(LASTING_MS) && gauge.load() > Shedding.HOT;
     }
 
     private boolean hasExcess(Watched writer, Fleet fleet) {
@@ -140,7 +151,8 @@ final class Relief {
             writer.stuckSinceMs = shedding.isStuck() ? Math.min(writer.stuckSinceMs, nowMs) : Long.MAX_VALUE;
             boolean isUrgent = writer.verdict != null || load > Shedding.FULL;
             long patienceMs = isUrgent ? URGENT_PATIENCE_MS : PATIENCE_MS;
-            if (shedding.isStuck() && nowMs - Math.max(writer.stuckSinceMs, writer.copiedMs) >= patienceMs) {
+            long sinceMs = writer.verdict == Verdict.CRIPPLED ? Watched.NEVER : writer.stuckSinceMs;
+            if (shedding.isStuck() && nowMs - Math.max(sinceMs, writer.copiedMs) >= patienceMs) {
                 stuck.add(new Stuck(writer, shedding, isUrgent));
             }
         }

@@ -6,7 +6,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/// One of a writer's reports, as the leader has heard it. They come five times a second.
+/// One of a writer's reports, as the leader has heard it. They come five times a second, and a few come sooner
+/// when its thread has reached its limit.
 ///
 /// @param ownedMs how far its own bins are behind the other readers of their lanes, at worst
 /// @param followedMs the same for the bins that it follows
@@ -21,7 +22,9 @@ public record Vitals(
         boolean awaitsLog,
         Effort effort) {
     /// A thread whose own bins take this share of it has little left for a queue.
-    private static final double BUSY = 0.65;
+    static final double BUSY = 0.65;
+
+    private static final long EARLY_US = 150_000;
 
     /// What a writer waited for in most of some reports.
     public static Bottleneck bottleneck(List<Vitals> reports) {
@@ -32,12 +35,21 @@ public record Vitals(
                 .orElseThrow();
     }
 
+    public boolean isEarly() {
+        return effort.spanUs() < EARLY_US;
+    }
+
     long ownUs() {
         return effort.eventsUs() + effort.backgroundUs();
     }
 
     boolean isBusy() {
         return ownUs() >= BUSY * effort.spanUs();
+    }
+
+    /// Whether it is busy even without its waits for a core or a disk.
+    public boolean isFull() {
+        return ownUs() - effort.deniedUs() - effort.diskUs() >= BUSY * effort.spanUs();
     }
 
     /// A busy thread answers for its whole backlog, even if no other reader is ahead of it.

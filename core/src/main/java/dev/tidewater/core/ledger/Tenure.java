@@ -8,4 +8,6 @@ import dev.tidewater.core.model.Writer;
 public record Tenure(int generation, Writer writer, long plannedMs) {
     /// Hand over at the frontier where the handoff record lands.
     public static final long AT_ONCE = 0;
+    /// A time that has passed in every lane, so that the owner releases where it stands.
+    public static final long PASSED = 1;
 }

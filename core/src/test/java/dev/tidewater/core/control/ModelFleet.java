@@ -177,6 +177,7 @@ final class ModelFleet implements Fleet {
                         (long) ownUs,
                         0,
                         (long) (ownUs / itemUs),
+                        (long) (ownUs / itemUs),
                         (long) standbyUs,
                         (long) (standbyUs / itemUs),
                         deniedUs,

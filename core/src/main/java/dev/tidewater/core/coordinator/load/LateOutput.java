@@ -22,18 +22,23 @@ public final class LateOutput {
         List<Vitals> reports = delays.last(member, Delays.KEPT_REPORTS);
         String why = reports.isEmpty() ? "" : ": " + Vitals.bottleneck(reports).text();
         return loads.fresh(member)
-                .flatMap(meter -> lag(meter).map(text -> text + why).or(() -> slowLog(meter)))
+                .flatMap(meter -> lag(meter, reports).map(text -> text + why).or(() -> slowLog(meter)))
                 .or(() -> latency(reports).map(text -> text + why))
                 .map(text -> member.slot() + " " + text);
     }
 
-    private static Optional<String> lag(WriterMeter meter) {
+    private static Optional<String> lag(WriterMeter meter, List<Vitals> reports) {
         return meter.laggedForMs() < LASTING_MS
                 ? Optional.empty()
                 : Optional.of("is %s, and %d s behind"
                         .formatted(
-                                meter.demand() < 1 ? "catching up" : "overloaded",
+                                meter.demand() < 1 ? "catching up" : isFull(reports) ? "overloaded" : "losing ground",
                                 Math.ceilDiv(meter.last().lagMs(), 1000)));
+    }
+
+    /// Whether its own work fills its thread. One that waits for Kafka, its disk or a core needs no more workers.
+    private static boolean isFull(List<Vitals> reports) {
+        return 2 * reports.stream().filter(Vitals::isFull).count() > reports.size();
     }
 
     private static Optional<String> slowLog(WriterMeter meter) {

@@ -391,8 +391,15 @@ public final class Move {
             return;
         }
         lacksCapacity = false;
-        lane.assign(bins, to, plan.plannedMs(), new Transfer.Cause(planId, index, requireNonNull(startedMs)));
+        lane.assign(bins, to, handoffMs(), new Transfer.Cause(planId, index, requireNonNull(startedMs)));
         enter(Phase.ASSIGNED, step.from().worker() + " to release the bins");
+    }
+
+    /// A hot or slow owner would take long to come to the handoff's record, and its bins' output waits meanwhile.
+    private long handoffMs() {
+        Member source = roster.find(step.from());
+        boolean isSlow = plan.kind() == Plan.Kind.RELIEF && source != null && roster.isDemoted(source);
+        return isSlow || (plan.kind() == Plan.Kind.AUTOPILOT && step.toStandby()) ? Tenure.PASSED : plan.plannedMs();
     }
 
     /// A pause lets the steps under way finish, but one with a named time only waits until it is committed.

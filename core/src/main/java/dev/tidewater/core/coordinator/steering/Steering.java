@@ -12,7 +12,6 @@ import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.coordinator.planning.AutoPlanner;
 import dev.tidewater.core.coordinator.planning.RemedyPlanner;
-import dev.tidewater.core.coordinator.runtime.Every;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import java.util.ArrayList;
@@ -27,6 +26,8 @@ import org.slf4j.LoggerFactory;
 public final class Steering {
     private static final Logger LOG = LoggerFactory.getLogger(Steering.class);
     private static final long REVIEW_MS = 100;
+    /// A review looks at every writer, so this bounds the leader's time however many report early.
+    private static final long ALARMED_REVIEW_MS = 20;
 
     public final Controller controller;
 
@@ -38,7 +39,9 @@ public final class Steering {
     private final AutoPlanner autoPlanner;
     private final Clock clock;
     private final ColdCode coldCode;
-    private final Every reviews = new Every(REVIEW_MS);
+    private long reviewedMs = Long.MIN_VALUE / 2;
+    /// Whether a writer has reported early since then.
+    private boolean isAlarmed;
 
     public Steering(
             CoordinatorContext context,
@@ -63,6 +66,7 @@ public final class Steering {
         Member member = roster.find(writer);
         if (member != null && member.equals(roster.find(member.slot()))) {
             controller.onReport(member.slot(), writer, report);
+            isAlarmed |= report.isEarly();
         }
     }
 
@@ -93,11 +97,14 @@ public final class Steering {
                 .anyMatch(load -> load.eventsPerSecond() > 0));
     }
 
-    /// Each review has to see the steps of the one before.
-    public void review() {
-        if (ledger.hasUnread(ClusterRecord.Planned.class) || !reviews.isDue(clock.nowMs())) {
-            return;
+    /// Returns whether a review was due. Each has to see the steps of the one before.
+    public boolean review() {
+        if (clock.nowMs() - reviewedMs < (isAlarmed ? ALARMED_REVIEW_MS : REVIEW_MS)
+                || ledger.hasUnread(ClusterRecord.Planned.class)) {
+            return false;
         }
+        reviewedMs = clock.nowMs();
+        isAlarmed = false;
         LiveFleet fleet = new LiveFleet(
                 ledger.layout(),
                 roster,
@@ -122,6 +129,7 @@ public final class Steering {
         }
         hands.forEach(Steering::log);
         planner.hand(hands);
+        return true;
     }
 
     private static void log(Remedy.Hand hand) {

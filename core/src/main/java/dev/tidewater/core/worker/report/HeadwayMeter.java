@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /// Tells the leader how far a writer has got in each lane, and what its thread waits for.
 public final class HeadwayMeter {
     private final WriterContext context;
+    private final Alarm alarm = new Alarm();
     /// The lanes whose own bins have been held up by Kafka or the store, and have yet to catch up.
     private final Set<LaneId> excused = new HashSet<>();
 
@@ -80,6 +81,19 @@ public final class HeadwayMeter {
         }
     }
 
+    /// A report goes with each heartbeat, unless the [Alarm] has just had one made.
+    public boolean isDue(List<LaneWorker> lanes, boolean hasHeartbeat) {
+        long spanNs = context.clock().nowNs() - reportedNs;
+        boolean isEarly = alarm.isLookDue(spanNs / 1_000)
+                && alarm.look(effort(lanes, spanNs, context.clock().threadNs() - threadNs));
+        return isEarly || (hasHeartbeat && spanNs / 1_000 >= Alarm.LOOK_US);
+    }
+
+    /// Whether the thread has only just come to its limit.
+    public boolean isAlarmed() {
+        return alarm.isRinging();
+    }
+
     public WorkerMessage.Headway take(List<LaneWorker> lanes) {
         long spanNs = context.clock().nowNs() - reportedNs;
         long ranNs = context.clock().threadNs() - threadNs;
@@ -92,7 +106,9 @@ public final class HeadwayMeter {
                 bottleneck(spanNs),
                 pauseMs(spanNs, ranNs),
                 awaitsLog(lanes),
-                takeEffort(lanes, spanNs, ranNs));
+                effort(lanes, spanNs, ranNs));
+        context.scheduler().forgetUse();
+        alarm.onReport();
         reportedNs += spanNs;
         threadNs += ranNs;
         longestGapNs = 0;
@@ -108,12 +124,12 @@ public final class HeadwayMeter {
         return awaits;
     }
 
-    private Effort takeEffort(List<LaneWorker> lanes, long spanNs, long ranNs) {
+    private Effort effort(List<LaneWorker> lanes, long spanNs, long ranNs) {
         Scheduler scheduler = context.scheduler();
-        Scheduler.Use events = scheduler.takeUse(Share.EVENTS);
-        Scheduler.Use background = scheduler.takeUse(Share.LATER_STAGES, Share.TIMERS, Share.DRAFTS);
-        Scheduler.Use passing = scheduler.takeUse(Share.LOADS, Share.REPLAYS, Share.FOLLOWERS);
-        Scheduler.Use standbys = scheduler.takeUse(Share.STANDBYS);
+        Scheduler.Use events = scheduler.use(Share.EVENTS);
+        Scheduler.Use background = scheduler.use(Share.LATER_STAGES, Share.TIMERS, Share.DRAFTS);
+        Scheduler.Use passing = scheduler.use(Share.LOADS, Share.REPLAYS, Share.FOLLOWERS);
+        Scheduler.Use standbys = scheduler.use(Share.STANDBYS);
         long ownNs = Math.max(0, spanNs - idleNs - standbys.ns());
         double stretch = ownNs / (double) Math.max(1, events.ns() + background.ns() + passing.ns());
         long deniedNs = Math.max(0, spanNs - idleNs - diskNs - ranNs);
@@ -122,6 +138,7 @@ public final class HeadwayMeter {
                 (long) (events.ns() * stretch / 1_000),
                 (long) (background.ns() * stretch / 1_000),
                 events.items() + background.items(),
+                events.items(),
                 standbys.ns() / 1_000,
                 standbys.items(),
                 deniedNs / 1_000,

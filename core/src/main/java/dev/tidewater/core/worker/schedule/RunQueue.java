@@ -9,7 +9,7 @@ final class RunQueue {
     final Share share;
     /// What the share lacks of its least part of the thread. It is negative after a call that took longer.
     long owedNs;
-    /// What the share has used since [Scheduler#takeUse].
+    /// What the share has used since [Scheduler#forgetUse].
     long usedNs;
 
     long usedItems;

@@ -176,18 +176,23 @@ public final class Scheduler {
         return worked;
     }
 
-    /// What some shares have used together since the last call for them.
-    public Use takeUse(Share... shares) {
+    /// What some shares have used together since [#forgetUse].
+    public Use use(Share... shares) {
         long ns = 0;
         long items = 0;
         for (Share share : shares) {
             RunQueue queue = queueOf(share);
             ns += queue.usedNs;
             items += queue.usedItems;
+        }
+        return new Use(ns, items);
+    }
+
+    public void forgetUse() {
+        for (RunQueue queue : queues) {
             queue.usedNs = 0;
             queue.usedItems = 0;
         }
-        return new Use(ns, items);
     }
 
     private boolean runEach(RunQueue queue) {
