@@ -48,9 +48,11 @@ public record Cut(
 
     /// The same cut with other counts. A witness that those have passed tells nothing more, and is left out.
     public Cut withOutput(List<Long> newOrdinals, List<Integer> newDigests, List<Witness> seen) {
-        List<Witness> later = seen.stream()
-                .filter(witness -> witness.count() >= newOrdinals.get(witness.channel()))
-                .toList();
+        List<Witness> later = seen.isEmpty()
+                ? List.of()
+                : seen.stream()
+                        .filter(witness -> witness.count() >= newOrdinals.get(witness.channel()))
+                        .toList();
         return new Cut(timeMs, newOrdinals, newDigests, later, sinkOffsets, ceased, rejectsFrom);
     }
 

@@ -3,7 +3,6 @@ package dev.tidewater.core.ledger;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.wire.ByteReader;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /// A [Cut] for each bin of a lane. Every reader of the ledger keeps them, so each is one small array and not a dozen
 /// objects.
 final class Cuts {
+    private final ByteWriter scratch = new ByteWriter();
     private final byte[][] packed;
     /// For each bin whose cut has a scan's time, the time at which it was last released with all timers fired.
     private final Map<Integer, Long> firedMs = new TreeMap<>();
@@ -43,7 +43,7 @@ final class Cuts {
         return firedMs.getOrDefault(bin, timeMs(bin));
     }
 
-    private long timeMs(int bin) {
+    long timeMs(int bin) {
         return new ByteReader().reset(packed[bin], 0, packed[bin].length).getVarint();
     }
 
@@ -65,45 +65,12 @@ final class Cuts {
     }
 
     Cut get(int bin) {
-        ByteReader in = new ByteReader().reset(packed[bin], 0, packed[bin].length);
-        long timeMs = in.getVarint();
-        Long[] ordinals = new Long[(int) in.getVarint()];
-        Arrays.setAll(ordinals, _ -> in.getVarint());
-        Integer[] digests = new Integer[(int) in.getVarint()];
-        Arrays.setAll(digests, _ -> in.getInt());
-        Cut.Witness[] witnesses = new Cut.Witness[(int) in.getVarint()];
-        Arrays.setAll(
-                witnesses, _ -> new Cut.Witness((int) in.getVarint(), in.getVarint(), in.getInt(), in.getVarint()));
-        Long[] sinkOffsets = new Long[(int) in.getVarint()];
-        Arrays.setAll(sinkOffsets, _ -> in.getVarint());
-        return new Cut(
-                timeMs,
-                List.of(ordinals),
-                List.of(digests),
-                List.of(witnesses),
-                List.of(sinkOffsets),
-                in.getByte() == 1,
-                in.getVarint());
+        return PackedCuts.read(new ByteReader().reset(packed[bin], 0, packed[bin].length));
     }
 
-    private static byte[] pack(Cut cut) {
-        ByteWriter out = new ByteWriter();
-        out.putVarint(cut.timeMs());
-        out.putVarint(cut.ordinals().size());
-        cut.ordinals().forEach(out::putVarint);
-        out.putVarint(cut.digests().size());
-        cut.digests().forEach(out::putInt);
-        out.putVarint(cut.witnesses().size());
-        for (Cut.Witness witness : cut.witnesses()) {
-            out.putVarint(witness.channel());
-            out.putVarint(witness.count());
-            out.putInt(witness.digest());
-            out.putVarint(witness.timeMs());
-        }
-        out.putVarint(cut.sinkOffsets().size());
-        cut.sinkOffsets().forEach(out::putVarint);
-        out.putByte(cut.ceased() ? 1 : 0);
-        out.putVarint(cut.rejectsFrom());
-        return out.toArray();
+    private byte[] pack(Cut cut) {
+        scratch.truncate(0);
+        PackedCuts.write(cut, scratch);
+        return scratch.toArray();
     }
 }

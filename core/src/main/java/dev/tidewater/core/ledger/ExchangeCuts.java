@@ -3,8 +3,8 @@ package dev.tidewater.core.ledger;
 import dev.tidewater.core.model.Channel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /// Works out the exchanges' part of a bin's [Cut] while it has [OpenSenders]. The records about that part come in any
@@ -15,7 +15,7 @@ public record ExchangeCuts(List<Channel> channels) {
     Cut afterOpenRelease(Cut before, Cut released, IntToLongFunction marked) {
         List<Long> ordinals = new ArrayList<>(released.ordinals());
         List<Integer> digests = new ArrayList<>(released.digests());
-        exchanges().forEach(channel -> {
+        forEachExchange(channel -> {
             boolean hasSent =
                     released.ordinals().get(channel) > before.ordinals().get(channel);
             ordinals.set(channel, Math.max(before.ordinals().get(channel), marked.applyAsLong(channel)));
@@ -33,7 +33,7 @@ public record ExchangeCuts(List<Channel> channels) {
     Cut raised(Cut cut, Cut other) {
         List<Long> ordinals = new ArrayList<>(cut.ordinals());
         List<Integer> digests = new ArrayList<>(cut.digests());
-        exchanges().forEach(channel -> {
+        forEachExchange(channel -> {
             long count = other.ordinals().get(channel);
             if (count > ordinals.get(channel) || (count == ordinals.get(channel) && digests.get(channel) == 0)) {
                 ordinals.set(channel, count);
@@ -43,9 +43,11 @@ public record ExchangeCuts(List<Channel> channels) {
         return cut.withOutput(
                 ordinals,
                 digests,
-                Stream.concat(cut.witnesses().stream(), other.witnesses().stream())
-                        .distinct()
-                        .toList());
+                cut.witnesses().isEmpty() && other.witnesses().isEmpty()
+                        ? List.of()
+                        : Stream.concat(cut.witnesses().stream(), other.witnesses().stream())
+                                .distinct()
+                                .toList());
     }
 
     /// The cut of a tenure that has sent to exchanges before it was compared with them. Its counts would hide its
@@ -54,18 +56,21 @@ public record ExchangeCuts(List<Channel> channels) {
         List<Long> ordinals = new ArrayList<>(end.ordinals());
         List<Integer> digests = new ArrayList<>(end.digests());
         List<Cut.Witness> witnesses = new ArrayList<>(end.witnesses());
-        exchanges()
-                .filter(channel ->
-                        end.ordinals().get(channel) > start.ordinals().get(channel))
-                .forEach(channel -> {
-                    witnesses.add(new Cut.Witness(channel, ordinals.get(channel), digests.get(channel), end.timeMs()));
-                    ordinals.set(channel, start.ordinals().get(channel));
-                    digests.set(channel, start.digests().get(channel));
-                });
+        forEachExchange(channel -> {
+            if (end.ordinals().get(channel) > start.ordinals().get(channel)) {
+                witnesses.add(new Cut.Witness(channel, ordinals.get(channel), digests.get(channel), end.timeMs()));
+                ordinals.set(channel, start.ordinals().get(channel));
+                digests.set(channel, start.digests().get(channel));
+            }
+        });
         return end.withOutput(ordinals, digests, witnesses);
     }
 
-    private IntStream exchanges() {
-        return IntStream.range(0, channels.size()).filter(channel -> channels.get(channel) instanceof Channel.Exchange);
+    private void forEachExchange(IntConsumer action) {
+        for (int channel = 0; channel < channels.size(); channel++) {
+            if (channels.get(channel) instanceof Channel.Exchange) {
+                action.accept(channel);
+            }
+        }
     }
 }

@@ -2,6 +2,7 @@ package dev.tidewater.core.ledger;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.bridge.FerryFence;
 import dev.tidewater.core.bridge.Progress;
@@ -78,6 +79,7 @@ public final class LaneLedger {
     /// @param origins null in a summary that was stored without them
     /// @param waivedBefore see [#mayHaveExpired]; null unless the last acceptance was of an expiry or a divergence
     /// @param openSenders null if they are settled for all bins
+    /// @param packedCuts those of all bins, in place of `cuts`; null before their format
     public record Snapshot(
             int format,
             long term,
@@ -115,7 +117,14 @@ public final class LaneLedger {
             Searches searches,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) OpenSenders.@Nullable Stored openSenders,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean drifted) {}
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean drifted,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @JsonDeserialize(using = PackedCuts.Reader.class) @Nullable
+            List<Cut> packedCuts) {
+        Map<Integer, Cut> cutsByBin() {
+            return packedCuts == null ? cuts : byIndex(packedCuts);
+        }
+    }
 
     private final JobSpec spec;
     private final Widening widening;
@@ -401,7 +410,7 @@ public final class LaneLedger {
                                 ? exchangeCuts.afterOpenRelease(
                                         lastCut(bin), cut, channel -> marks.records(bin, channel))
                                 : cut));
-        ended.stream().forEach(bin -> origins.onReleased(bin, lastCut(bin).timeMs() == released.agreedMs()));
+        ended.stream().forEach(bin -> origins.onReleased(bin, cutMs(bin) == released.agreedMs()));
         return Verdict.of(ended);
     }
 
@@ -789,6 +798,11 @@ public final class LaneLedger {
         return cuts.get(bin);
     }
 
+    /// The time of its [#lastCut].
+    long cutMs(int bin) {
+        return cuts.timeMs(bin);
+    }
+
     /// Of each bin's [#lastCut].
     public CutOrigins origins() {
         return origins;
@@ -940,14 +954,14 @@ public final class LaneLedger {
     }
 
     public Snapshot snapshot() {
-        Map<Integer, Cut> byBin = new TreeMap<>();
-        IntStream.range(0, statuses.size()).forEach(bin -> byBin.put(bin, cuts.get(bin)));
+        List<Cut> all = IntStream.range(0, statuses.size()).mapToObj(cuts::get).toList();
+        boolean packs = format >= PackedCuts.FORMAT;
         return new Snapshot(
                 format,
                 term,
                 generation,
                 groups(),
-                byBin,
+                packs ? Map.of() : byIndex(all),
                 cuts.storeFired(),
                 new TreeMap<>(ceased),
                 unscanned,
@@ -969,7 +983,14 @@ public final class LaneLedger {
                 takeover,
                 searches.equals(Searches.NONE) ? null : searches,
                 openSenders.store(),
-                hasDrifted);
+                hasDrifted,
+                packs ? new PackedCuts(all) : null);
+    }
+
+    private static Map<Integer, Cut> byIndex(List<Cut> all) {
+        Map<Integer, Cut> byBin = new TreeMap<>();
+        all.forEach(cut -> byBin.put(byBin.size(), cut));
+        return byBin;
     }
 
     /// Jumps from any earlier state to a summary's.
@@ -983,7 +1004,7 @@ public final class LaneLedger {
         unscanned = snapshot.unscanned();
         openSenders.load(snapshot.openSenders());
         hasDrifted = snapshot.drifted();
-        cuts.load(widening.cuts(snapshot.cuts()), snapshot.firedMs());
+        cuts.load(widening.cuts(snapshot.cutsByBin()), snapshot.firedMs());
         origins.load(snapshot.origins());
         ceased.clear();
         ceased.putAll(widening.cuts(Objects.requireNonNullElse(snapshot.ceased(), Map.of())));

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.log.Offsets;
@@ -70,23 +71,42 @@ public sealed interface LedgerRecord {
             int generation,
             BinSet bins,
             long agreedMs,
+
+            @JsonDeserialize(using = PackedCuts.Reader.class)
             List<Cut> cuts,
+
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean sinksOnly)
             implements LedgerRecord, Versioned {
         public Released(int generation, BinSet bins, long agreedMs, List<Cut> cuts) {
             this(generation, bins, agreedMs, cuts, false);
         }
 
+        /// The same in the cheapest form that a ledger of this format takes.
+        public Released packedFor(int format) {
+            return format < PackedCuts.FORMAT
+                    ? this
+                    : new Released(generation, bins, agreedMs, new PackedCuts(cuts), sinksOnly);
+        }
+
         @Override
         public int format() {
-            return sinksOnly ? OpenSenders.FORMAT : Formats.FIRST;
+            return sinksOnly || cuts instanceof PackedCuts ? Formats.SEVENTH : Formats.FIRST;
         }
     }
 
     /// The exchanges have acknowledged all that a released tenure sent them. It is true even of an evicted writer.
     ///
     /// @param cuts those of the release
-    record Delivered(int generation, BinSet bins, List<Cut> cuts) implements LedgerRecord, Versioned {
+    record Delivered(
+            int generation,
+            BinSet bins,
+
+            @JsonDeserialize(using = PackedCuts.Reader.class)
+            List<Cut> cuts) implements LedgerRecord, Versioned {
+        public Delivered {
+            cuts = new PackedCuts(cuts);
+        }
+
         @Override
         public int format() {
             return OpenSenders.FORMAT;

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// The status of each of a lane's bins. Bins that agree share one instance, so a rule is worked out once for them all.
@@ -50,25 +49,26 @@ final class Statuses {
     BinSet update(BinSet which, Function<BinStatus, @Nullable BinStatus> change) {
         IdentityHashMap<BinStatus, Optional<BinStatus>> results = new IdentityHashMap<>();
         Map<BinStatus, BinStatus> shared = new HashMap<>();
-        IntStream.Builder changed = IntStream.builder();
+        BitSet changed = new BitSet();
         groups = null;
-        for (int bin : which.toArray()) {
+        for (int first = which.firstFrom(0), end; first >= 0; first = which.firstFrom(end)) {
+            end = endOfRun(first, which.firstMissingFrom(first));
             Optional<BinStatus> next = results.computeIfAbsent(
-                    bins[bin],
+                    bins[first],
                     old -> Optional.ofNullable(change.apply(old)).map(s -> shared.computeIfAbsent(s, t -> t)));
             if (next.isPresent()) {
-                bins[bin] = next.get();
-                changed.add(bin);
+                Arrays.fill(bins, first, end, next.get());
+                changed.set(first, end);
             }
         }
-        return BinSet.of(changed.build());
+        return BinSet.copyOf(changed);
     }
 
     List<Group> groups() {
         if (groups == null) {
             Map<BinStatus, BitSet> found = new LinkedHashMap<>();
             for (int first = 0, end; first < bins.length; first = end) {
-                end = endOfRun(first);
+                end = endOfRun(first, bins.length);
                 found.computeIfAbsent(bins[first], _ -> new BitSet()).set(first, end);
             }
             groups = found.entrySet().stream()
@@ -79,9 +79,9 @@ final class Statuses {
     }
 
     @SuppressWarnings("ReferenceEquality") // Bins that agree share one instance.
-    private int endOfRun(int first) {
+    private int endOfRun(int first, int limit) {
         int end = first + 1;
-        while (end < bins.length && bins[end] == bins[first]) {
+        while (end < limit && bins[end] == bins[first]) {
             end++;
         }
         return end;

@@ -35,12 +35,26 @@ public final class Transfers {
             set(bins, new Transfer(assign.cause(), assign.tenure().generation(), Fate.AWAITED, 0, 0));
         }
         Map<Transfer, Transfer> shared = new HashMap<>();
-        bins.stream().forEach(bin -> {
-            Transfer before = byBin[bin];
-            if (before != null && before.fate() == Fate.AWAITED) {
-                byBin[bin] = shared.computeIfAbsent(after(record, before, bin, ledger), same -> same);
+        int[] numbers = bins.toArray();
+        for (int first = 0, end; first < numbers.length; first = end) {
+            for (end = first + 1; end < numbers.length && fareAlike(numbers[first], numbers[end], ledger); ) {
+                end++;
             }
-        });
+            Transfer before = byBin[numbers[first]];
+            if (before != null && before.fate() == Fate.AWAITED) {
+                Transfer next = shared.computeIfAbsent(after(record, before, numbers[first], ledger), same -> same);
+                Arrays.stream(numbers, first, end).forEach(bin -> byBin[bin] = next);
+            }
+        }
+    }
+
+    /// Whether two bins agree in all that [#after] goes by.
+    @SuppressWarnings("ReferenceEquality") // Bins that agree share one instance.
+    private boolean fareAlike(int bin, int other, LaneLedger ledger) {
+        return byBin[bin] == byBin[other]
+                && ledger.status(bin) == ledger.status(other)
+                && ledger.hasCut(bin) == ledger.hasCut(other)
+                && ledger.cutMs(bin) == ledger.cutMs(other);
     }
 
     private static Transfer after(LedgerRecord record, Transfer awaited, int bin, LaneLedger ledger) {
@@ -51,7 +65,7 @@ public final class Transfers {
         if (!ledger.hasBegun(bin, generation)) {
             return awaited;
         }
-        long cutMs = ledger.lastCut(bin).timeMs();
+        long cutMs = ledger.cutMs(bin);
         return record instanceof Released released
                 ? new Transfer(awaited.cause(), generation, Fate.RELEASED, released.agreedMs(), cutMs)
                 : new Transfer(awaited.cause(), generation, Fate.TAKEN_OVER, 0, cutMs);

@@ -80,6 +80,11 @@ public final class BinSet {
         return bits.nextSetBit(bin);
     }
 
+    /// The lowest number that is not below this one, and not among its bins.
+    public int firstMissingFrom(int bin) {
+        return bits.nextClearBit(bin);
+    }
+
     /// One more than the highest bin.
     public int end() {
         return bits.length();
@@ -92,7 +97,12 @@ public final class BinSet {
 
     /// In ascending order.
     public int[] toArray() {
-        return stream().toArray();
+        int[] bins = new int[size];
+        for (int i = 0, bin = -1; i < size; i++) {
+            bin = bits.nextSetBit(bin + 1);
+            bins[i] = bin;
+        }
+        return bins;
     }
 
     public BinSet union(BinSet other) {

@@ -2,6 +2,7 @@ package dev.tidewater.core.worker.holding;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.model.BinSet;
 import java.util.AbstractCollection;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -33,6 +34,10 @@ public final class HoldingSet extends AbstractCollection<Holding> {
     public @Nullable Holding firstFrom(int number) {
         int found = numbers.nextSetBit(number);
         return found < 0 ? null : get(found);
+    }
+
+    public BinSet numbers() {
+        return BinSet.copyOf(numbers);
     }
 
     public void put(Holding holding) {

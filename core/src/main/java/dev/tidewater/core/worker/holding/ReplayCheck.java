@@ -82,9 +82,12 @@ public final class ReplayCheck {
 
     /// Whether the copy has passed a place of comparison unseen.
     boolean hasMissed(Bin bin) {
-        return open.stream()
-                .anyMatch(witness ->
-                        bin.produced(witness.channel()) > witness.count() - (witness.digest() == NO_DIGEST ? 1 : 0));
+        for (Cut.Witness witness : open) {
+            if (bin.produced(witness.channel()) > witness.count() - (witness.digest() == NO_DIGEST ? 1 : 0)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /// A copy that [#hasMissed] a place must come from a checkpoint after it, which then stands for what was sent.
