@@ -23,6 +23,8 @@ final class Steps {
     private static final int HANDOFFS_PER_STAGE = 100;
 
     private static final int LEAST_HANDED_BINS = 4;
+    /// Each takes some ten microseconds on either side, and the output of all of them waits for that.
+    private static final int MOST_HANDED_BINS = 2 * Step.USUAL_BINS;
 
     private Steps() {}
 
@@ -60,7 +62,7 @@ final class Steps {
         int mostBins = Math.clamp(
                 stage.getCount() / HANDOFFS_PER_STAGE,
                 route.toStandby() ? LEAST_HANDED_BINS : Step.USUAL_BINS,
-                Step.MAX_BINS);
+                route.toStandby() ? MOST_HANDED_BINS : Step.MAX_BINS);
         double mostCpu = stage.getSum() / HANDOFFS_PER_STAGE;
         List<Step> steps = new ArrayList<>();
         for (int first = 0; first < bins.size(); ) {
