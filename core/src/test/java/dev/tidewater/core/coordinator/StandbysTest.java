@@ -335,7 +335,25 @@ class StandbysTest {
     }
 
     @Test
-    void soDoesANewStandby() {
+    void whileNoCheckpointComesOneDestinationAtATimeReplaysTheLane() {
+        Rig rig = covered(2);
+        List<StubWriter> added = List.of(rig.startWriter("w2"), rig.startWriter("w3"));
+        added.forEach(writer -> writer.copies = false);
+        rig.writer("w0").mark(1_000_000);
+        rig.run(1_000);
+        int follows = rig.records(Follow.class).size();
+        rig.await(rig.leader().move(0, BinSet.range(0, 10), "w2", Tenure.AT_ONCE, Start.NOW));
+        rig.await(rig.leader().move(0, BinSet.range(10, 30), "w3", Tenure.AT_ONCE, Start.NOW));
+        rig.run(LongReplay.LONE_WAIT_MS + 3_000);
+        assertThat(rig.records(Follow.class)).hasSize(follows + 1);
+
+        added.forEach(writer -> writer.copies = true);
+        rig.run(3_000);
+        assertThat(rig.worker("w2").bins() + rig.worker("w3").bins()).isEqualTo(30);
+    }
+
+    @Test
+    void aNewStandbyWaitsForACheckpointToo() {
         Rig rig = covered(4);
         rig.writers.values().forEach(writer -> writer.mark(1_000_000));
         rig.run(1_000);

@@ -11,6 +11,8 @@ import dev.tidewater.core.ledger.Mark;
 public final class LongReplay {
     /// Minutes of changes make a large checkpoint, and many are asked for together.
     public static final long WAIT_MS = 25_000;
+    /// A store that keeps up has taken the checkpoint by then. After that, one writer at a time may replay a lane.
+    public static final long LONE_WAIT_MS = 6_000;
 
     private static final long LEAST_MS = 15_000;
     private static final long LEAST_RECORDS = 200_000;

@@ -178,7 +178,16 @@ public final class Mover {
         if (waitedMs >= 0 || awaitsTurn) {
             uncheckpointed.merge(move.step().lane(), move.step().bins(), BinSet::union);
         }
-        return awaitsTurn || (waitedMs >= 0 && waitedMs < LongReplay.WAIT_MS);
+        return awaitsTurn
+                || (waitedMs >= 0 && waitedMs < LongReplay.LONE_WAIT_MS)
+                || (waitedMs >= 0 && waitedMs < LongReplay.WAIT_MS && isAnotherReplaying(move.step()));
+    }
+
+    private boolean isAnotherReplaying(Step step) {
+        return active.stream()
+                .anyMatch(other -> other.phase() == Move.Phase.COPYING
+                        && other.step().lane().equals(step.lane())
+                        && !other.step().to().equals(step.to()));
     }
 
     private void countUnderWay() {
