@@ -101,6 +101,14 @@ class AvroTextsTest {
                 .isEqualTo(7);
     }
 
+    @Test
+    void aCopyFindsAStringIfTheSchemaAsksForThose() {
+        GenericRecord copy = new GenericRecordBuilder((GenericData.Record) menu("String", Map.of("tea", 7L))).build();
+
+        assertThat(Erasure.<Map<Object, Long>>erase(copy.get("prices")).get("tea"))
+                .isEqualTo(7);
+    }
+
     private static Map<Object, Long> prices(String keys, Map<String, Long> given) {
         return Erasure.erase(menu(keys, given).get("prices"));
     }
