@@ -59,13 +59,27 @@ class ArrivalOrderTest {
         assertThat(outputWith(lanes, true)).hasSize(400).isSorted();
     }
 
+    @Test
+    void alsoIfTheClockOfOneLanesBrokerIsAnHourBehind() {
+        assertThat(outputWith(4, false, 3_600_000)).hasSize(400).isSorted();
+    }
+
     private static List<Integer> outputWith(int lanes, boolean kills) {
+        return outputWith(lanes, kills, 0);
+    }
+
+    private static List<Integer> outputWith(int lanes, boolean kills, long behindMs) {
         JobSpec spec = new JobSpec(lanes, lanes, 1, 1, "secret", Map.of("in", List.of(0L, 0L)));
         Layout layout = new Layout(Flow.graphOf(new Regrouping("job"), Map.of()), spec);
         World world = World.of(layout, Setup.standard(2, 1), new Scheduler(null), new Dice(1));
         SimPartition in = world.brokers().partition(new Partition("in", 0));
         var _ = world.brokers().partition(new Partition("in", 1));
         Cluster cluster = new Cluster(world);
+        if (behindMs > 0) {
+            world.scheduler().runFor(10 * SECOND);
+            world.brokers().partition(new Partition("job.bridge.in", 1)).setClock(trueMs -> trueMs - behindMs);
+            world.scheduler().runFor(2 * SECOND);
+        }
         for (int i = 0; i < 400; i++) {
             byte[] number = Integer.toString(i).getBytes(UTF_8);
             in.produce(new Stored.Payload(number, number, Map.of()));

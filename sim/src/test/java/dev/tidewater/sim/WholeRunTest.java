@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.sim.whole.Event;
 import dev.tidewater.sim.whole.WholeRun;
-import dev.tidewater.testing.KnownBug;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -93,7 +92,6 @@ class WholeRunTest {
     }
 
     @Test
-    @KnownBug(id = "whole-11", failsWith = "waited in vain until a final savepoint is whole")
     void aBridgedLaneGoesOnWhileItsBrokersClockIsBehind() {
         runCalmly(Event.RESTORE_WITH_SLOW_CLOCK);
     }

@@ -108,6 +108,7 @@ public final class Ferry implements AutoCloseable {
 
     private long heldMs = Long.MAX_VALUE;
     private boolean hasFenced;
+    private boolean isVouching;
     private boolean hasBegun;
     private @Nullable ForeignCopies foreignCopies;
     private long probedMs = Long.MIN_VALUE / 2;
@@ -207,6 +208,11 @@ public final class Ferry implements AutoCloseable {
     /// Hears what this machine's own clock shows.
     public void onOwnClock(long wallMs) {
         clock.onOwnClock(wallMs);
+    }
+
+    /// Says whether it is to send [Control.VouchedFrontier]s.
+    public void setVouching(boolean isSo) {
+        isVouching = isSo;
     }
 
     /// Copies a slice of records, and returns how many.
@@ -382,6 +388,9 @@ public final class Ferry implements AutoCloseable {
         boolean mayBeLate = !Copies.isExcused(spec, bridged, record.offset(), timeMs);
         if (share.feeds(home)) {
             if (!clock.sorts()) {
+                if (isVouching && toldMs[home] != timeMs) {
+                    appendFrontier(home, timeMs); // The copy's own time is bounded by its stamp.
+                }
                 toldMs[home] = timeMs;
                 unreleased.set(home);
             } else if (key.length() > 0 && mayBeLate && !isLoading) {
@@ -473,7 +482,8 @@ public final class Ferry implements AutoCloseable {
     }
 
     private void appendFrontier(int home, long timeMs, Header... others) {
-        Control frontier = hasFenced ? new Control.FencingFrontier(timeMs) : new Control.Frontier(timeMs);
+        Control plain = hasFenced ? new Control.FencingFrontier(timeMs) : new Control.Frontier(timeMs);
+        Control frontier = isVouching && timeMs > 0 ? new Control.VouchedFrontier(timeMs) : plain;
         frontier.appendTo(
                 homes[home], signer, new LaneId(share.home().index(), home), rewinds.rollbackNumber(), others);
     }

@@ -67,6 +67,12 @@ public sealed interface Control {
         private static final int KIND = 12;
     }
 
+    /// A bridge's [Frontier] that counts whatever its stamp is, since a broker's clock has been outvoted as slow. It
+    /// needs format 7.
+    record VouchedFrontier(long timeMs) implements Control {
+        private static final int KIND = 31;
+    }
+
     /// A writer says that `timeMs` has come, which bears out the earlier records' stamps up to that time. It can
     /// contradict none.
     record Confirmation(long timeMs) implements Control {
@@ -98,6 +104,7 @@ public sealed interface Control {
     default boolean isFrontier() {
         return this instanceof Frontier
                 || this instanceof FencingFrontier
+                || this instanceof VouchedFrontier
                 || this instanceof TimersDue
                 || (this instanceof TermFrontier(long timeMs, long _) && timeMs > 0);
     }
@@ -134,6 +141,10 @@ public sealed interface Control {
             }
             case FencingFrontier(long timeMs) -> {
                 out.putByte(FencingFrontier.KIND);
+                out.putVarint(timeMs);
+            }
+            case VouchedFrontier(long timeMs) -> {
+                out.putByte(VouchedFrontier.KIND);
                 out.putVarint(timeMs);
             }
             case Confirmation(long timeMs) -> {
@@ -193,6 +204,7 @@ public sealed interface Control {
             case TermFrontier.KIND -> new TermFrontier(timeMs, in.getVarint());
             case TimersDue.KIND -> new TimersDue(timeMs, in.getVarint());
             case FencingFrontier.KIND -> new FencingFrontier(timeMs);
+            case VouchedFrontier.KIND -> new VouchedFrontier(timeMs);
             case Await.KIND -> new Await();
             case Proceed.KIND -> new Proceed();
             case Confirmation.KIND -> new Confirmation(timeMs);

@@ -20,17 +20,21 @@ public final class SourceTime {
     private SourceTime() {}
 
     /// The broker's stamp bounds it, so that a worker with a wrong clock cannot take the lane into the future.
+    /// A slow broker's would hold the lane back, so a ferry that knows of one vouches for its frontiers.
     public static long of(@Nullable Control control, @Nullable Origin origin, long stampMs) {
-        return Math.min(signedMs(control, origin), stampMs + SKEW_MS);
+        long signedMs = signedMs(control, origin);
+        return control instanceof Control.VouchedFrontier ? signedMs : Math.min(signedMs, stampMs + SKEW_MS);
     }
 
     /// The time that the bridge meant the record to take its lane to.
     public static long signedMs(@Nullable Control control, @Nullable Origin origin) {
-        if (control instanceof Control.FencingFrontier(long timeMs)) {
-            return timeMs;
-        }
         if (control != null) {
-            return control instanceof Control.Frontier(long timeMs) ? timeMs : 0;
+            return switch (control) {
+                case Control.Frontier(long timeMs) -> timeMs;
+                case Control.FencingFrontier(long timeMs) -> timeMs;
+                case Control.VouchedFrontier(long timeMs) -> timeMs;
+                default -> 0;
+            };
         }
         if (origin == null) {
             return 0;

@@ -19,6 +19,11 @@ public final class WriterTime {
     /// Bridges and stamps in doubt wait for the first answer.
     private static final long FIRST_READINGS_INTERVAL_MS = 100;
 
+    private static final long COMPARING_INTERVAL_MS = 10;
+
+    /// A log may show only the clock of the broker that has answered last.
+    private static final long SLOW_BROKER_MEMORY_MS = 10_000;
+
     private final Writer writer;
     private final Clock own;
     private final AgreedClock.Peers leader = new AgreedClock.Peers();
@@ -27,6 +32,8 @@ public final class WriterTime {
     private CoordinatorMessage.@Nullable AgreedTime told;
     private boolean hasDoubted;
     private boolean hasSeenStepBack;
+    private long brokersComparedMs = Long.MIN_VALUE / 2;
+    private long slowBrokerSeenMs = Long.MIN_VALUE / 2;
     private long sentMs = Long.MIN_VALUE / 2;
 
     public WriterTime(Writer writer, Clock own, Log log) {
@@ -52,6 +59,21 @@ public final class WriterTime {
         long presentMs = presentMs();
         long leadersMs = agreed.peersMs(told != null || isKnown() ? presentMs : 0);
         return AgreedClock.agree(presentMs, leadersMs) ? presentMs : Math.min(presentMs, leadersMs);
+    }
+
+    /// Whether this machine's clock and the leader's bear the present out, and a broker's was lately behind it.
+    public boolean outvotesSlowBroker() {
+        long nowMs = own.nowMs();
+        if (nowMs - brokersComparedMs >= COMPARING_INTERVAL_MS) {
+            brokersComparedMs = nowMs;
+            long leastMs = presentMs() - AgreedClock.TOLERANCE_MS;
+            if (agreed.brokersMs().anyMatch(brokerMs -> brokerMs < leastMs)) {
+                slowBrokerSeenMs = nowMs;
+            }
+        }
+        return nowMs - slowBrokerSeenMs < SLOW_BROKER_MEMORY_MS
+                && AgreedClock.agree(presentMs(), agreed.peersMs(0))
+                && AgreedClock.agree(presentMs(), own.wallMs());
     }
 
     public void heed(CoordinatorMessage.AgreedTime time) {

@@ -154,6 +154,7 @@ final class Bridge implements AutoCloseable {
     /// Tells a ferry what it has to know before a turn. Returns what the job declares, or null if that is not known.
     private @Nullable Bridging inform(Ferry running) {
         running.onOwnClock(context.clock().wallMs());
+        running.setVouching(ledger.format() >= Formats.SEVENTH && context.time().outvotesSlowBroker());
         running.onRecorded(ledger.bridged());
         Graph newest = upgrades.isEmpty() ? null : context.versions().find(upgrades.getLast());
         if (newest != null) {
