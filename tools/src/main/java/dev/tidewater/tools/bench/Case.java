@@ -75,7 +75,7 @@ final class Case {
 
     @Nullable
     Disturbance disturbance;
-    /// How long [Disturbance#PAUSE_SENDER] lasts.
+    /// How long [Disturbance#PAUSE_SENDER] lasts, or a lost rack is away.
     Duration pause = Duration.ZERO;
     /// Whether the floor is measured too.
     boolean floor;

@@ -78,12 +78,12 @@ final class Disturber {
         victims = switch (spec.disturbance) {
             case null -> List.of();
             case MOVE_BESIDE_PAUSED_AND_SLOW -> List.of(victim, others(3).get(1));
-            case KILL_RACK -> Victims.inRack(spec, 0).toList();
+            case KILL_RACK, LOSE_RACK_FOR_A_WHILE -> Victims.inRack(spec, 0).toList();
             case KILL_WORKER_AND_STANDBY -> List.of(victim, Victims.chiefStandby(ledgers, victim));
             case Disturbance other -> other.hurtsVictim ? List.of(victim) : List.of();
         };
+        pause = spec.pause;
         if (spec.disturbance == Disturbance.PAUSE_SENDER) {
-            pause = spec.pause;
             new PausedSender(operator, victim, others(2)).prepare();
         }
         return victims;
@@ -128,6 +128,15 @@ final class Disturber {
             case KILL_WORKER, KILL_RACK, KILL_WORKER_AND_STANDBY -> kill();
             case DRAIN_AND_KILL -> {
                 return DrainAndKill.run(operator, this::holds, victim, this::kill);
+            }
+            case DRAIN_AND_PROTECT -> {
+                return new CopyMeter(operator).measure(List.of(victim), this::drain);
+            }
+            case RESTART_ALL -> {
+                return Restarts.ofAll(nodes, operator, workers());
+            }
+            case LOSE_RACK_FOR_A_WHILE -> {
+                return Restarts.afterLoss(nodes, operator, victims, this::kill, pause);
             }
             case PAUSE_WORKER -> {
                 pause();

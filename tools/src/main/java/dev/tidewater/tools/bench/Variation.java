@@ -64,7 +64,7 @@ final class Variation {
 
     @Option(
             names = "--seeded",
-            description = "Seeds the state as checkpoints, in place of a prefill. Default: in C1 and M2-40g.")
+            description = "Seeds the state as checkpoints, in place of a prefill. Default: in C1, D1 to D3 and M2-40g.")
     private boolean seeded;
 
     Case applyTo(Case spec) {
