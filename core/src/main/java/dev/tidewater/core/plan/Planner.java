@@ -137,26 +137,18 @@ public final class Planner {
         return targets.stream().filter(host -> scales.peak(host) < 0.5).toList();
     }
 
-    /// Moves the bins that must move to those of their standbys that keep up, however even that is.
-    public Result toStandbys() {
-        IntStream.range(0, bins.size())
-                .filter(draft::mustMove)
-                .forEach(bin -> draft.standbys(bin)
-                        .filter(to -> !hosts.get(to).overloaded())
-                        .findFirst()
-                        .ifPresent(to -> draft.move(bin, to)));
-        return draft.result();
-    }
-
     /// Moves each lane's bins to the hosts that are named for them, however even that is.
-    public Result sendHome(Map<LaneId, Map<Slot, BinSet>> homes) {
+    public Result sendTo(Map<LaneId, Map<Slot, BinSet>> homes) {
         Map<Slot, Integer> bySlot = new HashMap<>();
         Arrays.stream(takers).forEach(host -> bySlot.put(hosts.get(host).slot(), host));
         for (int index = 0; index < bins.size(); index++) {
             BinLoad bin = bins.get(index);
             for (var home : homes.getOrDefault(bin.lane(), Map.of()).entrySet()) {
                 Integer to = home.getValue().contains(bin.bin()) ? bySlot.get(home.getKey()) : null;
-                if (to != null && to != draft.hostOf(index) && bin.freedom() == Freedom.FREE && draft.fits(index, to)) {
+                if (to != null
+                        && to != draft.hostOf(index)
+                        && bin.freedom() != Freedom.FIXED
+                        && draft.fits(index, to)) {
                     draft.move(index, to);
                 }
             }

@@ -114,19 +114,43 @@ public final class AutoPlanner {
             return false;
         }
         Plan.Kind kind = roster.drained().contains(worker) ? Plan.Kind.DRAIN : Plan.Kind.LEAVE;
-        boolean isBrief = kind == Plan.Kind.LEAVE && absences.isExpectedBack(first.get());
+        Map<LaneId, Map<Slot, BinSet>> lent =
+                kind == Plan.Kind.LEAVE && absences.isExpectedBack(first.get()) ? standbysOf(worker, takers) : Map.of();
         plans.start(
                 kind,
                 worker,
                 () -> survey.take(takers, Survey.Evacuees.allOn(worker), true),
-                picture -> isBrief ? lend(picture) : picture.planner().evacuate());
+                picture -> lend(picture, lent));
         return true;
     }
 
+    /// For each of a worker's bins, one of the takers that hold it. One that lags catches up sooner than a copy would.
+    private Map<LaneId, Map<Slot, BinSet>> standbysOf(String worker, List<Member> takers) {
+        Map<LaneId, BinSet> left = new TreeMap<>();
+        roster.latest().stream()
+                .filter(member -> member.worker().equals(worker))
+                .forEach(member ->
+                        member.holdings().forEach((lane, share) -> left.merge(lane, share.newest(), BinSet::union)));
+        Map<LaneId, Map<Slot, BinSet>> standbys = new TreeMap<>();
+        for (boolean onlyWarm : new boolean[] {true, false}) {
+            for (Member taker : takers) {
+                left.replaceAll((lane, bins) -> {
+                    BinSet held = bins.intersect(
+                            onlyWarm ? taker.warm(lane) : taker.holding(lane).followed());
+                    if (!held.isEmpty()) {
+                        standbys.computeIfAbsent(lane, _ -> new TreeMap<>()).merge(taker.slot(), held, BinSet::union);
+                    }
+                    return bins.minus(held);
+                });
+            }
+        }
+        return standbys;
+    }
+
     /// No copy is worth an even load for the minute of a restart. Bins without a standby get the next plan.
-    private static Planner.Result lend(ClusterSnapshot picture) {
-        Planner.Result lent = picture.planner().toStandbys();
-        return lent.steps().isEmpty() ? picture.planner().evacuate() : lent;
+    private static Planner.Result lend(ClusterSnapshot picture, Map<LaneId, Map<Slot, BinSet>> standbys) {
+        Planner.Result lent = standbys.isEmpty() ? null : picture.planner().sendTo(standbys);
+        return lent == null || lent.steps().isEmpty() ? picture.planner().evacuate() : lent;
     }
 
     private static boolean hasUnplannedBins(Member member, List<Step> steps) {
@@ -217,7 +241,7 @@ public final class AutoPlanner {
                     Plan.Kind.REBALANCE,
                     Plans.subject(List.copyOf(workers)),
                     () -> survey.take(survey.takers(""), Survey.Evacuees.NONE, true),
-                    picture -> picture.planner().sendHome(homes));
+                    picture -> picture.planner().sendTo(homes));
         }
         return !homes.isEmpty();
     }
