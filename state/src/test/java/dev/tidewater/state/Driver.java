@@ -51,7 +51,12 @@ public final class Driver implements AutoCloseable {
 
     /// On fake time.
     Driver(FakeTime time, Disk disk, CheckpointStore store, long memoryBytes, long writer) throws IOException {
-        this(time, new StateHost("job", disk, store, memoryBytes, time, time, SMALL, writer), writer);
+        this(time, disk, store, memoryBytes, SMALL, writer);
+    }
+
+    Driver(FakeTime time, Disk disk, CheckpointStore store, long memoryBytes, Sizes sizes, long writer)
+            throws IOException {
+        this(time, new StateHost("job", disk, store, memoryBytes, time, time, sizes, writer), writer);
     }
 
     private Driver(FakeTime time, StateHost host, long writer) {

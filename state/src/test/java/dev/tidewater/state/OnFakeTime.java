@@ -1,5 +1,6 @@
 package dev.tidewater.state;
 
+import dev.tidewater.state.format.Sizes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +24,11 @@ public abstract class OnFakeTime {
     }
 
     public Driver boot(FakeFiles local, long memoryBytes) throws IOException {
-        Driver driver = new Driver(time, local, store, memoryBytes, time.nowNs() + drivers.size());
+        return boot(local, memoryBytes, Driver.SMALL);
+    }
+
+    public Driver boot(FakeFiles local, long memoryBytes, Sizes sizes) throws IOException {
+        Driver driver = new Driver(time, local, store, memoryBytes, sizes, time.nowNs() + drivers.size());
         drivers.add(driver);
         return driver;
     }

@@ -41,6 +41,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /// Writes an [OfflineCut] of a job that has been stopped cleanly. It changes nothing in Kafka.
 public final class OfflineSavepoint {
@@ -153,8 +155,8 @@ public final class OfflineSavepoint {
     }
 
     private static Share export(CheckpointStore store, Exporter.Task task, CheckpointStore target) {
-        try {
-            return CheckpointExport.run(store, task, target, () -> {});
+        try (ExecutorService readers = Executors.newFixedThreadPool(CheckpointExport.READERS)) {
+            return CheckpointExport.run(store, task, target, readers, () -> {});
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -18,8 +19,8 @@ import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Writes a worker's shares of savepoints, on one thread that gives way to all others and rests as long as it computes.
-/// A final savepoint gets neither, since output has stopped and waits for it.
+/// Writes a worker's shares of savepoints, on one thread that gives way to all others and rests as long as
+/// it computes. Its readers give way too. A final savepoint gets neither, since output has stopped and waits for it.
 final class BackgroundExporter implements Exporter {
     private static final Logger LOG = LoggerFactory.getLogger(BackgroundExporter.class);
 
@@ -35,9 +36,9 @@ final class BackgroundExporter implements Exporter {
     private final Consumer<Duration> rest;
 
     /// They are two, since a thread without privileges cannot raise its priority again.
-    private final Executor yielding = thread("savepoint-export", Thread.MIN_PRIORITY);
+    private final Executor yielding = threads(1, "savepoint-export", Thread.MIN_PRIORITY);
 
-    private final Executor urgent = thread("savepoint-final", Thread.NORM_PRIORITY);
+    private final Executor urgent = threads(1, "savepoint-final", Thread.NORM_PRIORITY);
 
     /// @param places gives a savepoint's, by its URL
     BackgroundExporter(CheckpointStore store, Function<String, CheckpointStore> places) {
@@ -56,13 +57,15 @@ final class BackgroundExporter implements Exporter {
     }
 
     @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
-    private static Executor thread(String name, int priority) {
-        return Executors.newSingleThreadExecutor(Thread.ofPlatform()
-                .name(name)
-                .daemon()
-                .inheritInheritableThreadLocals(false)
-                .priority(priority)
-                .factory());
+    private static ExecutorService threads(int count, String name, int priority) {
+        return Executors.newFixedThreadPool(
+                count,
+                Thread.ofPlatform()
+                        .name(name)
+                        .daemon()
+                        .inheritInheritableThreadLocals(false)
+                        .priority(priority)
+                        .factory());
     }
 
     @Override
@@ -87,11 +90,15 @@ final class BackgroundExporter implements Exporter {
         for (int tries = 1; ; tries++) {
             Pauses pauses = new Pauses(task, result);
             pauses.run();
-            try (CheckpointStore target = places.apply(task.url())) {
+            try (CheckpointStore target = places.apply(task.url());
+                    ExecutorService readers = threads(
+                            CheckpointExport.READERS,
+                            "savepoint-read",
+                            Thread.currentThread().getPriority())) {
                 // All of the state passes through once, and would push out the cells that events need.
                 store.avoidPageCache();
                 target.avoidPageCache();
-                return CheckpointExport.run(store, task, target, pauses);
+                return CheckpointExport.run(store, task, target, readers, pauses);
             } catch (IOException e) {
                 if (tries == MOST_TRIES) {
                     throw e;

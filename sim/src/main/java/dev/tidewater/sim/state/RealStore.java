@@ -78,7 +78,7 @@ public final class RealStore implements Store {
 
     @Override
     public Share export(Exporter.Task task, CheckpointStore target) throws IOException {
-        return CheckpointExport.run(client(), task, target, () -> {});
+        return CheckpointExport.run(client(), task, target, Runnable::run, () -> {});
     }
 
     /// One that always reaches it.

@@ -22,9 +22,11 @@ import dev.tidewater.state.store.CheckpointStore;
 import dev.tidewater.state.store.StoreClient;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -90,58 +92,40 @@ public final class CheckpointReader {
     }
 
     /// Shows each of a bin's cells once, in no useful order. Its memory does not grow with the bin.
-    public void scan(int bin, NewestCells.Taker taker) throws IOException {
+    ///
+    /// @param readers makes the requests, of which it has those of two shards under way
+    public void scan(int bin, Executor readers, NewestCells.Taker taker) throws IOException {
+        List<ScannedRun> begun = List.of();
         for (Shard<Manifest.StoredRun> shard : entryOf(bin).shards()) {
-            RunCursor[] cursors = new RunCursor[shard.runs().size()];
-            for (int i = 0; i < cursors.length; i++) {
-                ScannedRun run = new ScannedRun(shard.runs().get(i));
-                cursors[i] = new RunCursor(run.index(), run, shard.range(), new byte[0]);
-            }
-            NewestCells.read(cursors, false, taker);
+            List<ScannedRun> next = shard.runs().stream()
+                    .map(run -> new ScannedRun(run.info(), shard.range(), sourceOf(run.place()), readers))
+                    .toList();
+            finish(begun, taker);
+            begun = next;
         }
+        finish(begun, taker);
     }
 
-    /// Reads a run in few requests, and a small one in a single request.
-    private final class ScannedRun implements RunCursor.Blocks {
-        private static final int WINDOW_BYTES = 1 << 20;
-
-        private final Manifest.StoredRun run;
-        private byte[] window = {};
-        private int windowAt;
-
-        ScannedRun(Manifest.StoredRun run) {
-            this.run = run;
+    private static void finish(List<ScannedRun> runs, NewestCells.Taker taker) throws IOException {
+        RunCursor[] cursors = new RunCursor[runs.size()];
+        for (int i = 0; i < cursors.length; i++) {
+            cursors[i] = runs.get(i).cursor();
         }
+        NewestCells.read(cursors, false, taker);
+    }
 
-        RunIndex index() throws IOException {
-            byte[] bytes = new byte[run.info().indexLength()];
-            copy(run.info().indexOffset(), bytes.length, bytes);
-            RunIndex index = RunIndex.parse(bytes, run.info());
-            if (index == null) {
-                throw damaged(run.place());
+    private ScannedRun.Source sourceOf(StorePlace place) {
+        return new ScannedRun.Source() {
+            @Override
+            public byte[] read(int offset, int length) throws IOException {
+                return CheckpointReader.this.read(place, offset, length);
             }
-            return index;
-        }
 
-        @Override
-        public void read(RunIndex index, int first, int end, byte[] into) throws IOException {
-            copy(index.start(first), index.start(end) - index.start(first), into);
-            if (!index.verifies(into, first, end)) {
-                throw damaged(run.place());
+            @Override
+            public DamagedCheckpointException damaged() {
+                return CheckpointReader.this.damaged(place);
             }
-        }
-
-        private void copy(int offset, int length, byte[] into) throws IOException {
-            if (offset < windowAt || offset + length > windowAt + window.length) {
-                if (window.length < length) {
-                    window =
-                            new byte[Math.clamp(WINDOW_BYTES, length, run.info().length())];
-                }
-                windowAt = Math.min(offset, run.info().length() - window.length);
-                fill(run.place(), windowAt, window);
-            }
-            System.arraycopy(window, offset - windowAt, into, 0, length);
-        }
+        };
     }
 
     private Manifest.Entry entryOf(int bin) {
@@ -179,15 +163,11 @@ public final class CheckpointReader {
 
     private byte[] read(StorePlace place, int offset, int length) throws IOException {
         byte[] bytes = new byte[length];
-        fill(place, offset, bytes);
-        return bytes;
-    }
-
-    private void fill(StorePlace place, int offset, byte[] bytes) throws IOException {
         if (!StoreClient.read(
                 store, manifest.lane(), place.file().name(), place.offset() + offset, bytes, bytes.length)) {
             throw damaged(place);
         }
+        return bytes;
     }
 
     private DamagedCheckpointException damaged(StorePlace place) {
