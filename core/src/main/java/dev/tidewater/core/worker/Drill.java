@@ -30,13 +30,14 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.StateBackend;
+import dev.tidewater.core.worker.holding.Agreement;
 import dev.tidewater.core.worker.holding.Holding;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
-/// Has two writers move the bins of a small job between them, and take them over, on a log in memory.
+/// Has two writers stand by for the bins of a small job, move them and take them over, on a log in memory.
 ///
 /// The JVM loads and links code when it first runs. In a handoff that would take tens of milliseconds, while the bins'
 /// output waits. The drill has so few events that the compiler learns nothing from its job or its log. See
@@ -79,17 +80,6 @@ public final class Drill implements Clock {
         }
     }
 
-    private record Party(Writer writer, Worker worker) implements AutoCloseable {
-        boolean holdsAll(Predicate<Holding> test) {
-            return worker.holdings().filter(test).count() == BINS.size();
-        }
-
-        @Override
-        public void close() {
-            worker.close();
-        }
-    }
-
     private final Layout layout =
             new Layout(Flow.graphOf(new Previous(), Map.of()), new JobSpec(1, BINS.size(), 1, 1, "drill", Map.of()));
     private final Log log = new HeapLog(this::wallMs, (_, _) -> true);
@@ -109,34 +99,44 @@ public final class Drill implements Clock {
     public boolean run(StateBackend first, StateBackend second) {
         record(new LedgerRecord.Term(TERM));
         record(new LedgerRecord.FormatRaised(Formats.NEWEST));
-        try (Party one = start(1, first);
-                Party other = start(2, second)) {
-            assign(one);
+        try (LoneWorker one = start(1, first);
+                LoneWorker other = start(2, second)) {
+            assign(BINS, one);
             workUntil(one, holding -> holding.checkpointOffset() > 0);
-            move(one, other);
+            record(new LedgerRecord.Follow(TERM, BINS, other.writer));
+            standBy(other, one);
+            BINS.stream().forEach(bin -> move(bin, one, other));
+            standBy(one, other);
             takeOver(other, one);
         }
         return isOnCourse;
     }
 
-    private Party start(long id, StateBackend state) {
+    private LoneWorker start(long id, StateBackend state) {
         Writer writer = new Writer(id, "drill-" + id, 0);
-        return new Party(
-                writer, LoneWorker.start(writer, layout, _ -> null, LANE, log, state, this, new Logbook(List.of())));
+        LoneWorker party = new LoneWorker(writer, layout, _ -> null, LANE, log, state, this, new Logbook(List.of()));
+        party.await(BinSet.EMPTY);
+        return party;
     }
 
-    private void move(Party from, Party to) {
-        record(new LedgerRecord.Follow(TERM, BINS, to.writer));
+    private void standBy(LoneWorker standby, LoneWorker owner) {
+        standby.await(BinSet.EMPTY);
+        workUntil(standby, holding -> holding.agreement() == Agreement.AGREES, owner);
+    }
+
+    /// The bin leaves the others' cursor, and joins another, on both sides.
+    private void move(int bin, LoneWorker from, LoneWorker to) {
+        to.await(BinSet.of(bin));
         workUntil(to, holding -> holding.copy() != null && holding.copy().cursor.timeMs() == nowMs, from);
-        assign(to);
-        workUntil(to, Holding::isSending, from);
+        assign(BinSet.of(bin), to);
+        workUntil(to, holding -> holding.number != bin || holding.isSending(), from);
         long startMs = nowMs;
         workUntil(to, holding -> holding.frontierMs() > startMs + 4 * STEP_MS, from);
     }
 
-    private void takeOver(Party from, Party to) {
+    private void takeOver(LoneWorker from, LoneWorker to) {
         record(new LedgerRecord.Evicted(TERM, from.writer.id(), "drill"));
-        assign(to);
+        assign(BINS, to);
         List<Long> ends = log.endOffsets(layout.stage(0).sinks(0)).join();
         record(new LedgerRecord.Fenced(from.writer.id(), ends, null, true));
         workUntil(to, Holding::isSending);
@@ -146,17 +146,17 @@ public final class Drill implements Clock {
         workUntil(to, holding -> requireNonNull(holding.ownership()).isCompared());
     }
 
-    private void assign(Party to) {
+    private void assign(BinSet bins, LoneWorker to) {
         Tenure tenure = new Tenure(++generation, to.writer, Tenure.AT_ONCE);
-        record(new LedgerRecord.Assign(TERM, BINS, tenure, new Transfer.Cause(1, generation, nowMs)));
+        record(new LedgerRecord.Assign(TERM, bins, tenure, new Transfer.Cause(1, generation, nowMs)));
     }
 
     private void record(LedgerRecord record) {
         LedgerCodec.append(log.appender(layout.ledger(LANE)), record);
     }
 
-    private void workUntil(Party party, Predicate<Holding> isDone, Party... others) {
-        for (int step = 0; isOnCourse && !party.holdsAll(isDone); step++) {
+    private void workUntil(LoneWorker party, Predicate<Holding> isDone, LoneWorker... others) {
+        for (int step = 0; isOnCourse && party.worker.holdings().filter(isDone).count() < BINS.size(); step++) {
             isOnCourse = step < MOST_STEPS;
             nowMs += STEP_MS;
             Slice event = Slice.of(Long.toString(nowMs % 7).getBytes(UTF_8));
@@ -166,7 +166,7 @@ public final class Drill implements Clock {
         }
     }
 
-    private void work(Party party) {
+    private void work(LoneWorker party) {
         for (int cycle = 0; cycle < MOST_STEPS; cycle++) {
             background.run();
             if (!party.worker.doWork()) {

@@ -6,6 +6,7 @@ import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.Link;
 import dev.tidewater.core.message.WorkerMessage;
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
@@ -19,9 +20,9 @@ import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/// Starts a [Worker] that has no coordinator, and does what one lane's ledger says.
-final class LoneWorker {
-    /// Tells the worker its lane, and takes no notice of what it reports.
+/// A [Worker] that has no coordinator, and does what one lane's ledger says.
+final class LoneWorker implements AutoCloseable {
+    /// Tells the worker what it is to do, and takes no notice of what it reports.
     private record OneWayLink(Queue<CoordinatorMessage> messages) implements Link {
         @Override
         public void sendToAll(WorkerMessage message) {}
@@ -35,9 +36,13 @@ final class LoneWorker {
         }
     }
 
-    private LoneWorker() {}
+    final Writer writer;
+    final Worker worker;
+    private final LaneId lane;
+    private final CoordinatorMessage.LossNotice losses;
+    private final Queue<CoordinatorMessage> messages = new ArrayDeque<>();
 
-    static Worker start(
+    LoneWorker(
             Writer writer,
             Layout layout,
             VersionLoader versions,
@@ -46,16 +51,30 @@ final class LoneWorker {
             StateBackend state,
             Clock clock,
             Logbook logbook) {
-        long term = LedgerRecord.NO_TERM;
-        Queue<CoordinatorMessage> messages = new ArrayDeque<>();
-        CoordinatorMessage.LossNotice losses = new CoordinatorMessage.LossNotice(
+        this.writer = writer;
+        this.lane = lane;
+        this.losses = new CoordinatorMessage.LossNotice(
                 logbook.acceptances(), List.of(), logbook.givenUp(), logbook.setBacks(), false);
-        messages.add(
-                new CoordinatorMessage.Directions(term, List.of(lane), false, 0, 0, 0, losses, null, null, null, null));
+        direct(null);
         // No leader will tell the time, and stamps in doubt would wait for one.
         messages.add(new CoordinatorMessage.AgreedTime(clock.wallMs(), null));
         Link link = new OneWayLink(messages);
-        return new Worker(
+        this.worker = new Worker(
                 writer, Site.UNKNOWN, true, layout, versions, WorkerSettings.DEFAULT, log, state, link, clock);
+    }
+
+    /// Has it only stand by for the bins that it follows, apart from these.
+    void await(BinSet bins) {
+        direct(List.of(new CoordinatorMessage.Roles(lane, bins, BinSet.EMPTY).trusted(true)));
+    }
+
+    private void direct(@Nullable List<CoordinatorMessage.Roles> roles) {
+        messages.add(new CoordinatorMessage.Directions(
+                LedgerRecord.NO_TERM, List.of(lane), false, 0, 0, 0, losses, null, roles, null, null));
+    }
+
+    @Override
+    public void close() {
+        worker.close();
     }
 }

@@ -74,7 +74,7 @@ public final class TrialReplay implements AutoCloseable {
                         new LedgerRecord.Assign(
                                 term, ledger.all(), new Tenure(ledger.generation() + 1, writer, Tenure.AT_ONCE), null))
                 .forEach(record -> LedgerCodec.append(sandbox.appender(layout.ledger(lane)), record));
-        worker = LoneWorker.start(writer, layout, versions, lane, sandbox, state, clock, logbook);
+        worker = new LoneWorker(writer, layout, versions, lane, sandbox, state, clock, logbook).worker;
     }
 
     /// Does a bounded amount of work, and returns whether there may be more to do at once.
