@@ -19,6 +19,7 @@ import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.metrics.Sensor;
 import org.apache.kafka.common.network.ChannelBuilder;
 import org.apache.kafka.common.network.ChannelState;
 import org.apache.kafka.common.network.KafkaChannel;
@@ -37,6 +38,17 @@ final class Network implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Network.class);
     private static final int MAX_RESPONSE_BYTES = 100 << 20;
     private static final long WARNING_INTERVAL_NS = 10 * SECOND;
+
+    /// The selector records these for each poll, read and write, and nobody reads them. It takes a sensor that exists
+    /// as it is, and one of a finer level than the metrics' own records nothing.
+    private static final List<String> MUTED_SENSORS = List.of(
+            "select-time:",
+            "io-time:",
+            "bytes-sent-received:",
+            "bytes-sent:",
+            "bytes-received:",
+            "requests-sent:",
+            "responses-received:");
 
     final LoopTime time;
     final Cadence cadence;
@@ -70,6 +82,7 @@ final class Network implements AutoCloseable {
         LogContext context = new LogContext();
         ChannelBuilder channels = ClientUtils.createChannelBuilder(settings.client, Time.SYSTEM, context);
         this.metrics = new Metrics();
+        MUTED_SENSORS.forEach(name -> metrics.sensor(name, Sensor.RecordingLevel.TRACE));
         this.selector = new Selector(
                 MAX_RESPONSE_BYTES,
                 Selector.NO_IDLE_TIMEOUT_MS,
