@@ -37,7 +37,7 @@ public final class Alternate {
         for (int i = 0; i < ns.length; i++) {
             Arrays.sort(ns[i]);
             Arrays.sort(bytes[i]);
-            System.out.printf("%5d ns an event (least %d), %4d bytes allocated, digest %016x: %s%n", ns[i][ROUNDS / 2], ns[i][0], bytes[i][ROUNDS / 2], digests[i], args[i + 1]);
+            System.out.printf("%5d ns an event (least %d, mean %.0f), %4d bytes allocated, digest %016x: %s%n", ns[i][ROUNDS / 2], ns[i][0], Arrays.stream(ns[i]).average().orElseThrow(), bytes[i][ROUNDS / 2], digests[i], args[i + 1]);
         }
         System.exit(0);
     }

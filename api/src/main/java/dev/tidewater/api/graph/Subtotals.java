@@ -18,7 +18,7 @@ public final class Subtotals implements FixedWindows.Open<Object> {
     private final Object key;
     private final long timeMs;
     private final Map<Long, Object> windows = new TreeMap<>();
-    /// Nearly every value falls in the same window as the one before.
+    /// Nearly every value falls in the same window as the one before. That one enters the map when another follows.
     private @Nullable Object latest;
 
     private long latestStartMs;
@@ -65,17 +65,23 @@ public final class Subtotals implements FixedWindows.Open<Object> {
     }
 
     @Override
-    @SuppressWarnings("ReferenceEquality") // A total that was changed in place is in the map already.
     public void update(long startMs, Object total) {
-        if (total != latest || startMs != latestStartMs) {
-            windows.put(startMs, total);
-            latest = total;
+        if (startMs != latestStartMs) {
+            fileLatest();
             latestStartMs = startMs;
+        }
+        latest = total;
+    }
+
+    private void fileLatest() {
+        if (latest != null) {
+            windows.put(latestStartMs, latest);
         }
     }
 
     /// Each window's total as it would be stored, by the window's start.
     public SortedMap<Long, byte[]> finish() {
+        fileLatest();
         SortedMap<Long, byte[]> totals = new TreeMap<>();
         windows.forEach((startMs, total) ->
                 totals.put(startMs, Codecs.encode(combination.operator().totalCodec(), total)));

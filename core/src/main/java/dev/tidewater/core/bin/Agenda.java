@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 /// The entries of one [Turn] can be more than the heap holds. They then come back in *portions*. Each is all of them
 /// below the [Floor] of the pages with the rest, which wait until it is gone. What is loaded and lies above that floor
 /// goes back in order, so the pages are sorted by merging as the crowd is worked off.
+///
+/// A source's events that come in order wait in an [EventQueue], and run from there while nothing else has their turn.
+/// All that looks at [Moment]s first moves the queue's entries of those times into them.
 public final class Agenda {
     static final long NEVER = Long.MAX_VALUE;
     public static final int PAGE_BYTES = 8 << 10;
@@ -145,6 +148,12 @@ public final class Agenda {
     /// By [Turn].
     private TreeMap<Long, Moment> moments = NO_MOMENTS;
     private TreeSet<Page> pages = NO_PAGES;
+
+    /// Null until it has had an entry.
+    private @Nullable EventQueue queue;
+
+    /// The first turn of the moments and pages.
+    private long unqueuedTurn = Turn.NEVER;
     /// Nearly every search of the moments is for the first, or for one later crowd, of which this bin may have few.
     private @Nullable Moment head;
 
@@ -196,9 +205,94 @@ public final class Agenda {
     }
 
     void add(long timeMs, Slice entry) {
-        keep(timeMs, entry);
+        if (!isOfSource || Entries.isTimer(entry) || !enqueue(timeMs, entry)) {
+            keep(timeMs, entry);
+        }
         offerIfGrown();
         budget.makeRoom();
+    }
+
+    private boolean enqueue(long timeMs, Slice entry) {
+        EventQueue events = queue();
+        long before = events.heapBytes();
+        if (!events.offer(timeMs, entry)) {
+            return false;
+        }
+        onQueued(events, before);
+        preparedThroughMs = Math.min(preparedThroughMs, timeMs - 1);
+        return true;
+    }
+
+    private EventQueue queue() {
+        if (queue == null) {
+            queue = new EventQueue();
+        }
+        return queue;
+    }
+
+    /// Follows any change of the queue.
+    private void onQueued(EventQueue events, long bytesBefore) {
+        grow(events.heapBytes() - bytesBefore);
+        nextTurn = Math.min(unqueuedTurn, events.nextTurn());
+    }
+
+    private long queuedTurn() {
+        return queue == null ? Turn.NEVER : queue.nextTurn();
+    }
+
+    /// Whether the queue alone has entries for [#nextTurn].
+    boolean isQueueFirst() {
+        return nextTurn < unqueuedTurn;
+    }
+
+    /// Points a slice at the first of those, which stays on the heap until [#removeQueued].
+    Slice firstQueued(Slice into) {
+        pinnedThroughTurn = Math.max(pinnedThroughTurn, nextTurn);
+        return queue().head(into);
+    }
+
+    void removeQueued(Slice first) {
+        EventQueue events = queue();
+        long before = events.heapBytes();
+        events.removeHead(first);
+        onQueued(events, before);
+        onShrunk();
+    }
+
+    /// See [EventQueue#addKeys].
+    int addQueuedKeys(long throughMs, Entries parts, int[] keyHashes, int from) {
+        return queue == null ? from : queue.addKeys(throughMs, parts, keyHashes, from);
+    }
+
+    /// Moves the queue's entries up to a turn into moments.
+    void unqueue(long throughTurn) {
+        for (long turn; (turn = queuedTurn()) <= throughTurn && turn != Turn.NEVER; ) {
+            Slice entry = queue().head(new Slice());
+            keep(Turn.timeMs(turn), entry);
+            removeQueued(entry);
+        }
+    }
+
+    /// The same for entries that need not run yet, as far as the budget allows. Returns whether all have moved.
+    private boolean unqueueAhead(long throughTurn) {
+        while (queuedTurn() <= Math.min(throughTurn, Turn.NEVER - 1)) {
+            if (!budget.allowsLoadingAhead()) {
+                return false;
+            }
+            unqueue(queuedTurn());
+        }
+        return true;
+    }
+
+    private void onShrunk() {
+        if (unspillableBytes != OFFERED) {
+            unspillableBytes = Math.min(unspillableBytes, heapBytes);
+        }
+    }
+
+    /// Whether it may have a timer.
+    boolean mayHaveTimers() {
+        return unqueuedTurn != Turn.NEVER;
     }
 
     private void offerIfGrown() {
@@ -243,6 +337,7 @@ public final class Agenda {
         }
         preparedThroughMs = Math.min(preparedThroughMs, timeMs - 1);
         grow(moment.bytes() - bytesBefore + ENTRY_OVERHEAD_BYTES);
+        unqueuedTurn = Math.min(unqueuedTurn, turn);
         nextTurn = Math.min(nextTurn, turn);
     }
 
@@ -250,7 +345,7 @@ public final class Agenda {
         if (turn == headTurn) {
             return head;
         }
-        if (turn == laterTurn && turn != nextTurn) {
+        if (turn == laterTurn && turn != unqueuedTurn) {
             return later;
         }
         Moment moment = moments.get(turn);
@@ -261,10 +356,10 @@ public final class Agenda {
     }
 
     private void remember(long turn, Moment moment) {
-        if (turn <= nextTurn) {
+        if (turn <= unqueuedTurn) {
             head = moment;
             headTurn = turn;
-        } else if (later == null || laterTurn == nextTurn || later.size() <= moment.size()) {
+        } else if (later == null || laterTurn == unqueuedTurn || later.size() <= moment.size()) {
             later = moment;
             laterTurn = turn;
         }
@@ -285,6 +380,9 @@ public final class Agenda {
             boolean hasRoom = !hasPortion && budget.allowsLoadingAhead();
             return hasRoom ? loadDuePages(Turn.ofRecords(timeMs)) * ENTRIES_PER_PAGE : 0;
         }
+        if (!unqueueAhead(Turn.ofRecords(timeMs))) {
+            return 0;
+        }
         int handled = 0;
         for (Moment moment : between(preparedThroughMs + 1, timeMs)) {
             handled += moment.prepareStep();
@@ -300,11 +398,11 @@ public final class Agenda {
     private long firstMsAfter(long timeMs) {
         Long turn = moments.higherKey(Turn.ofRecords(timeMs));
         return Math.min(
-                turn == null ? NEVER : Turn.timeMs(turn),
+                Turn.timeMs(Math.min(turn == null ? Turn.NEVER : turn, queuedTurn())),
                 pages.isEmpty() ? NEVER : pages.first().firstMs());
     }
 
-    private boolean hasPageBy(long timeMs) {
+    boolean hasPageBy(long timeMs) {
         return !pages.isEmpty() && pages.first().firstMs() <= timeMs;
     }
 
@@ -316,11 +414,12 @@ public final class Agenda {
 
     /// The moments up to a time, as far as all of their entries are on the heap, or a portion.
     Collection<Moment> whole(long throughMs) {
-        long endTurn = hasPortion ? nextTurn + 1 : firstPagedTurn();
-        return throughMs < 0
-                ? List.of()
-                : moments.headMap(Math.min(Turn.ofRecords(throughMs), endTurn), Turn.ofRecords(throughMs) < endTurn)
-                        .values();
+        if (throughMs < 0 || (!hasPortion && firstPagedTurn() == Turn.ofTimers(0))) {
+            return List.of();
+        }
+        long lastTurn = Math.min(Turn.ofRecords(throughMs), hasPortion ? nextTurn : firstPagedTurn() - 1);
+        return moments.headMap(unqueueAhead(lastTurn) ? lastTurn : queuedTurn() - 1, true)
+                .values();
     }
 
     private long firstPagedTurn() {
@@ -332,7 +431,7 @@ public final class Agenda {
     boolean loadAhead(long throughMs, int count) {
         while (hasPageBy(throughMs)
                 && budget.allowsLoadingAhead()
-                && !hasWhole(count)
+                && !hasWhole(throughMs, count)
                 && !hasPortion
                 && !hasEnoughFor(firstPagedTurn())) {
             if (loadPages(Turn.ofRecords(pages.first().firstMs())) == 0) {
@@ -342,9 +441,9 @@ public final class Agenda {
         return true;
     }
 
-    private boolean hasWhole(int count) {
+    private boolean hasWhole(long throughMs, int count) {
         int left = count;
-        for (Iterator<Moment> each = whole(NEVER).iterator(); left > 0 && each.hasNext(); ) {
+        for (Iterator<Moment> each = whole(throughMs).iterator(); left > 0 && each.hasNext(); ) {
             left -= each.next().size();
         }
         return left <= 0;
@@ -358,6 +457,7 @@ public final class Agenda {
         keptThroughMs = Math.max(keptThroughMs, nextMs());
         pinnedThroughTurn = Math.max(pinnedThroughTurn, turn);
         goBy(wanted);
+        unqueue(turn);
         if (!awaitsPage()) {
             return requireNonNull(momentAt(turn)).sortStep();
         }
@@ -435,9 +535,16 @@ public final class Agenda {
         return moment != null && !moment.isCrowded();
     }
 
+    /// Whether the heap has many of them. Those in pages do not count.
+    boolean isNextCrowded() {
+        Moment moment = isQueueFirst() ? null : momentAt(nextTurn);
+        return moment != null && moment.isCrowded();
+    }
+
     /// The entries for [#nextTurn], in any order, or null if some are not on the heap.
     @Nullable
     Moment next() {
+        unqueue(nextTurn);
         return awaitsPage() ? null : momentAt(nextTurn);
     }
 
@@ -465,9 +572,7 @@ public final class Agenda {
             hasPortion = false;
             leftByCutBytes = 0;
             forget(first);
-            if (unspillableBytes != OFFERED) {
-                unspillableBytes = Math.min(unspillableBytes, heapBytes);
-            }
+            onShrunk();
             findNext();
             if (due != null && nextTurn > due.throughTurn()) {
                 due = null;
@@ -524,7 +629,8 @@ public final class Agenda {
     }
 
     private void findNext() {
-        nextTurn = Math.min(moments.isEmpty() ? Turn.NEVER : moments.firstKey(), firstPagedTurn());
+        unqueuedTurn = Math.min(moments.isEmpty() ? Turn.NEVER : moments.firstKey(), firstPagedTurn());
+        nextTurn = Math.min(unqueuedTurn, queuedTurn());
     }
 
     /// The same as [#loadPages], for a turn whose entries are kept on the heap. Other bins make way for them.
@@ -552,7 +658,7 @@ public final class Agenda {
                 case ABSENT -> throw new AssertionError(page + " is missing");
                 case FOUND -> {
                     if (!isBehindCold || !page.floor().isExact()) {
-                        readEntries(new ByteReader().reset(bytes.array(), 0, bytes.length()), this::keep);
+                        takeBack(new Slice().set(bytes), turn);
                         drop(page);
                         loaded++;
                     }
@@ -568,6 +674,28 @@ public final class Agenda {
             offerIfGrown(); // Others may need the room before anything is added to it.
         }
         return loaded;
+    }
+
+    /// Takes in a page's entries. Those after the turn for which it was loaded go to the queue's front, if they can.
+    private void takeBack(Slice page, long turn) {
+        if (!isOfSource) {
+            readEntries(new ByteReader().reset(page), this::keep);
+            return;
+        }
+        EventQueue earlier = new EventQueue();
+        long endTurn = queuedTurn();
+        readEntries(new ByteReader().reset(page), (timeMs, entry) -> {
+            long itsTurn = Turn.ofRecords(timeMs);
+            if (itsTurn <= turn || itsTurn >= endTurn || !earlier.offer(timeMs, entry)) {
+                keep(timeMs, entry);
+            }
+        });
+        if (earlier.nextTurn() != Turn.NEVER) {
+            EventQueue events = queue();
+            long before = events.heapBytes();
+            events.prepend(earlier);
+            onQueued(events, before);
+        }
     }
 
     private void list(Page page) {
@@ -586,18 +714,38 @@ public final class Agenda {
     void spill() {
         long leftBytes = budget.takesAll(heapBytes) ? 0 : Math.max(heapBytes / 2, heapBytes - MOST_SPILLED_BYTES);
         ArrayDeque<Moment> leaving = new ArrayDeque<>();
-        while (heapBytes > leftBytes && !moments.isEmpty() && mayLeave(moments.lastKey())) {
-            Moment last = moments.pollLastEntry().getValue();
-            forget(last);
-            preparedThroughMs = Math.min(preparedThroughMs, last.timeMs - 1);
-            leaving.addFirst(last);
+        ArrayDeque<Slice> leavingQueue = new ArrayDeque<>();
+        while (heapBytes > leftBytes) {
+            long momentsTurn = moments.isEmpty() ? Long.MIN_VALUE : moments.lastKey();
+            long queuesTurn = queue == null ? Long.MIN_VALUE : queue.latestTurn();
+            long turn = Math.max(momentsTurn, queuesTurn);
+            if (!mayLeave(turn)) {
+                break;
+            }
+            preparedThroughMs = Math.min(preparedThroughMs, Turn.timeMs(turn) - 1);
+            if (turn == momentsTurn) {
+                Moment last = moments.pollLastEntry().getValue();
+                forget(last);
+                leaving.addFirst(last);
+            } else {
+                long before = queue().heapBytes();
+                leavingQueue.addFirst(queue().removeLatest());
+                grow(queue().heapBytes() - before);
+            }
         }
-        PageWriter writer = new PageWriter(false);
-        leaving.forEach(moment -> moment.rest().forEach(entry -> writer.add(moment.timeMs, entry)));
-        writer.absorbShortPage();
-        writer.flush();
+        toPages(writer -> leaving.forEach(moment -> moment.rest().forEach(each -> writer.take(moment.timeMs, each))));
+        toPages(writer -> leavingQueue.forEach(part -> readEntries(new ByteReader().reset(part), writer)));
+        findNext();
         unspillableBytes = heapBytes > leftBytes ? heapBytes : 0;
         offerIfGrown();
+    }
+
+    /// @param entries gives them in the order of their turns
+    private void toPages(Consumer<Taker> entries) {
+        PageWriter writer = new PageWriter(false);
+        entries.accept(writer::add);
+        writer.absorbShortPage();
+        writer.flush();
     }
 
     private boolean mayLeave(long turn) {
@@ -624,8 +772,10 @@ public final class Agenda {
         List<Page> index = List.copyOf(pages);
         List<Map.Entry<Long, Iterable<Slice>>> near = new ArrayList<>(moments.size());
         moments.values().forEach(moment -> near.add(Map.entry(moment.timeMs, moment.rest())));
+        List<Slice> queued = queue == null ? List.of() : queue.share();
         return out -> {
             writePages(out, written, index);
+            queued.forEach(part -> part.copyTo(out));
             near.forEach(moment -> moment.getValue().forEach(entry -> writeEntry(out, moment.getKey(), entry)));
         };
     }

@@ -3,7 +3,6 @@ package dev.tidewater.core.bin;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.state.BinState.Lookup;
 import dev.tidewater.core.wire.Block;
 import dev.tidewater.core.wire.ByteReader;
@@ -33,6 +32,7 @@ final class DueRunner {
     final WindowCloser closer;
     private final Entries entry = new Entries();
     private final Consumer<ByteWriter> entryCause = entry.cause::copyTo;
+    private final Slice queued = new Slice();
     private final ByteWriter kept = new ByteWriter();
     private final ByteReader in = new ByteReader();
     private byte[] rehearsedFrom = {};
@@ -50,25 +50,51 @@ final class DueRunner {
     /// See [Buffers].
     void trim() {
         Buffers.trim(kept);
+        Buffers.trim(queued);
         Buffers.trim(entry.cause);
         Buffers.trim(entry.key);
         Buffers.trim(entry.value);
     }
 
     /// See [BinRunner#addNextKeys].
-    int addNextKeys(Bin bin, int[] keyHashes, int from) {
+    int addNextKeys(Bin bin, long throughMs, int[] keyHashes, int from) {
+        if (bin.agenda.isQueueFirst()) {
+            return bin.agenda.addQueuedKeys(throughMs, entry, keyHashes, from);
+        }
         Moment moment = bin.agenda.next();
         int count = from;
         for (int index = 0; moment != null && index < moment.size() && count < keyHashes.length; index++) {
             entry.read(moment.entry(index));
-            keyHashes[count++] = KeyHash.of(entry.key.array(), entry.key.offset(), entry.key.length());
+            keyHashes[count++] = entry.keyHash();
         }
         return count;
     }
 
     /// See [BinRunner#applyDue].
-    int apply(Bin bin, int limit, BooleanSupplier hasTime) {
-        return Math.ceilDiv(applyNext(bin, limit, hasTime), LIGHT_PER_ITEM);
+    int apply(Bin bin, long throughMs, int limit, BooleanSupplier hasTime) {
+        return isQueueDue(bin, throughMs)
+                ? applyQueued(bin, throughMs, limit, hasTime)
+                : Math.ceilDiv(applyNext(bin, limit, hasTime), LIGHT_PER_ITEM);
+    }
+
+    private static boolean isQueueDue(Bin bin, long throughMs) {
+        return bin.agenda.isQueueFirst()
+                && bin.agenda.nextMs() <= throughMs
+                && bin.agenda.nextTurn() < bin.windows.nextTurn();
+    }
+
+    /// An event that has to wait leaves the queue, with the others of its time, so that they can be rehearsed.
+    private int applyQueued(Bin bin, long throughMs, int limit, BooleanSupplier hasTime) {
+        int items = 0;
+        do {
+            if (!fire(bin, bin.agenda.nextMs(), bin.agenda.firstQueued(queued), null)) {
+                bin.agenda.unqueue(bin.agenda.nextTurn());
+                break;
+            }
+            bin.agenda.removeQueued(queued);
+            items += committer.items();
+        } while (items < limit && isQueueDue(bin, throughMs) && hasTime.getAsBoolean());
+        return items;
     }
 
     private int applyNext(Bin bin, int limit, BooleanSupplier hasTime) {
@@ -115,7 +141,7 @@ final class DueRunner {
                 bin.agenda.dropEarlyOutput(moment, done);
             } else if (total == Lookup.FOUND) {
                 light++;
-            } else if (total == Lookup.ABSENT && fire(bin, moment, moment.place(done), null)) {
+            } else if (total == Lookup.ABSENT && fire(bin, moment.timeMs, moment.entry(done), null)) {
                 light += LIGHT_PER_ITEM * committer.items();
                 coverIfTotal(bin, moment);
                 mayGoOn = hasTime.getAsBoolean();
@@ -145,17 +171,16 @@ final class DueRunner {
     }
 
     /// Applies an entry. Its output is kept in `output`, if that is given. Returns false if a cell is cold.
-    private boolean fire(Bin bin, Moment moment, long place, @Nullable ByteWriter output) {
+    private boolean fire(Bin bin, long timeMs, Slice due, @Nullable ByteWriter output) {
         kept.truncate(0);
-        Slice due = moment.entryIn(place);
-        begin(bin, moment.timeMs, due);
+        begin(bin, timeMs, due);
         if (Entries.isTimer(due)) {
             return committer.finishTimer(bin, run(due), entry.value, output);
         }
-        if (programs.at(moment.timeMs).awaitsSource) {
+        if (programs.at(timeMs).awaitsSource) {
             ByteWriter later = new ByteWriter();
-            Entries.writeRecord(later, entry.cause, entry.key, entry.value, entry.envelope(moment.timeMs));
-            bin.agenda.add(Graph.endOfWaitMs(moment.timeMs + 1), new Slice().set(later));
+            Entries.writeRecord(later, entry.cause, entry.key, entry.value, entry.envelope(timeMs));
+            bin.agenda.add(Graph.endOfWaitMs(timeMs + 1), new Slice().set(later));
             return true;
         }
         frame.beginHabit(stage);
@@ -185,7 +210,7 @@ final class DueRunner {
     private void begin(Bin bin, long timeMs, Slice due) {
         entry.read(due);
         frame.begin(bin, timeMs, entry.key);
-        frame.cause = entryCause;
+        frame.setCause(entryCause);
         frame.isOfAgenda = true;
     }
 
@@ -262,10 +287,7 @@ final class DueRunner {
             for (int index = 0; isInOrder && index < moment.size() && done < limit; index++, done++) {
                 if (moment.earlyOutput(index) == null && findCover(bin, moment, index) == Lookup.ABSENT) {
                     entry.read(moment.entry(index));
-                    visitor.visit(
-                            moment,
-                            index,
-                            keys.add(KeyHash.of(entry.key.array(), entry.key.offset(), entry.key.length())));
+                    visitor.visit(moment, index, keys.add(entry.keyHash()));
                 }
             }
             if (!isInOrder || done == limit) {
@@ -290,7 +312,7 @@ final class DueRunner {
             long timer = moment.firstWaiting(prefix);
             frame.passesRows = bin.windows.nextMs() <= moment.timeMs;
             try {
-                if (!fire(bin, moment, timer, kept)) {
+                if (!fire(bin, moment.timeMs, moment.entryIn(timer), kept)) {
                     return false;
                 }
             } finally {

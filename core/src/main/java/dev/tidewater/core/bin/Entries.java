@@ -12,7 +12,10 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.ByteReader;
 import dev.tidewater.core.wire.Origin;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,8 @@ public final class Entries {
     private static final int RECORD = 1;
     private static final int TIMER_KEY_LENGTH_AT = 2 + Integer.BYTES;
     private static final int EVENT_CAUSE_BYTES = 1 + 2 * Integer.BYTES + Long.BYTES;
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     private final ByteReader in = new ByteReader();
     public final Slice cause = new Slice();
@@ -139,6 +144,22 @@ public final class Entries {
         return entry.array()[entry.offset()] == TIMER;
     }
 
+    /// Whether it is a record whose whole cause [#writeEventCause] wrote. Those of one lane apply by their offsets.
+    static boolean isEvent(Slice entry) {
+        return !isTimer(entry)
+                && causeLength(entry) == EVENT_CAUSE_BYTES
+                && entry.array()[entry.offset() + 1] == RECORD;
+    }
+
+    /// The stage and lane in such a cause, as one number.
+    static long laneOfEvent(Slice entry) {
+        return (long) LONG.get(entry.array(), entry.offset() + 2);
+    }
+
+    static long offsetOfEvent(Slice entry) {
+        return (long) LONG.get(entry.array(), entry.offset() + 2 + Long.BYTES);
+    }
+
     public static int compare(Slice one, Slice other) {
         return Arrays.compareUnsigned(
                 one.array(), one.offset(), endOf(one), other.array(), other.offset(), endOf(other));
@@ -173,7 +194,7 @@ public final class Entries {
     }
 
     private static int causeLength(Slice record) {
-        return ByteBuffer.wrap(record.array()).getInt(endOf(record) - Integer.BYTES);
+        return (int) INT.get(record.array(), endOf(record) - Integer.BYTES);
     }
 
     private static int mismatch(Slice one, Slice other) {
@@ -190,6 +211,11 @@ public final class Entries {
         return length == 1
                 ? new Envelope(timeMs, Headers.NONE)
                 : Envelope.read(value.array(), value.offset() + Math.max(value.length(), 0), length);
+    }
+
+    /// The [KeyHash] of the entry that was read last.
+    int keyHash() {
+        return KeyHash.of(key.array(), key.offset(), key.length());
     }
 
     /// Points this object's fields at an entry's parts.

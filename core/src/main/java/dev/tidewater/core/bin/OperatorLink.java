@@ -46,8 +46,8 @@ abstract class OperatorLink {
         /// Adds a total that a sender has made to the window with this start.
         abstract void merge(Frame frame, long startMs, byte[] total);
 
-        /// Emits the result of a row.
-        abstract void close(Frame frame, Object key, WindowTable.Window window, Slice total);
+        /// Emits the result of a row that closes at the frame's time.
+        abstract void close(Frame frame, Object key, long startMs, Slice total);
     }
 
     abstract void accept(Frame frame, Object key, Object value);

@@ -27,6 +27,7 @@ final class RowPrefetcher {
     private final int[] firsts = new int[Prefetcher.MAX_EXPECTED];
     private final int[] lasts = new int[Prefetcher.MAX_EXPECTED];
     private int added;
+    private boolean holdsArrays;
 
     @SuppressWarnings("unused") // Without a place for their results, the compiler would drop the loads.
     private long loaded;
@@ -53,6 +54,7 @@ final class RowPrefetcher {
     /// Addresses are gathered before they are loaded, since only a short loop overlaps many misses.
     void expect(@Nullable Bin[] bins, int[] keyHashes, int from, int count) {
         for (int window = 0; window < WINDOWS && votes[window] > 0; window++) {
+            holdsArrays = true;
             for (int i = 0; i < count; i++) {
                 Bin bin = bins[i];
                 if (bin != null) {
@@ -102,7 +104,10 @@ final class RowPrefetcher {
 
     /// Lets go of the arrays, which their bins may have given up.
     void trim() {
-        Arrays.fill(slots, null);
-        Arrays.fill(rows, null);
+        if (holdsArrays) {
+            holdsArrays = false;
+            Arrays.fill(slots, null);
+            Arrays.fill(rows, null);
+        }
     }
 }

@@ -15,6 +15,10 @@ public final class Turn {
         return ofTimers(timeMs) + 1;
     }
 
+    public static boolean isOfRecords(long turn) {
+        return (turn & 1) != 0;
+    }
+
     /// [Long#MAX_VALUE] for [#NEVER].
     public static long timeMs(long turn) {
         return (turn ^ Long.MIN_VALUE) >>> 1;

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /// Closes the rows of sealed [WindowTable]s. Each is an input of its own, with the cause and the turn that its timer
 /// would have, so no result shows whether a window had a row or a cell.
 ///
-/// Rows that feed no keyed function touch no state. So a table's rows share one frame, and only their outputs are
+/// A table's rows close as a block, as far as no timer and no other table's row comes between them.
+/// Rows that feed no keyed function touch no state. So a block's rows share one frame, and only their outputs are
 /// committed, until one fails. Each is still a call of its own to the guard, which can so name a row that hangs.
 /// Such rows can also be rehearsed before their time, and then close from their [Draft].
 final class WindowCloser {
@@ -33,7 +34,6 @@ final class WindowCloser {
     private final Consumer<ByteWriter> cause = this::writeCause;
     private Window window = new Window(0, 0, 0, 0);
     private Program program;
-    private Runnable closing = () -> {};
     private boolean isApart;
 
     WindowCloser(int stage, Programs programs, Committer committer) {
@@ -47,43 +47,63 @@ final class WindowCloser {
     /// Closes up to `limit` of the sorted rows, as far as they come before a timer of their time. Returns how many.
     int close(Bin bin, @Nullable Slice nextTimer, int limit, BooleanSupplier hasTime) {
         int done = 0;
-        WindowTable begun = null;
-        for (WindowTable table; done < limit && (table = bin.windows.first()) != null; done++) {
-            if ((nextTimer != null && !hasRowBefore(bin, nextTimer)) || (done > 0 && !hasTime.getAsBoolean())) {
+        for (WindowTable table; done < limit && (table = bin.windows.first()) != null; ) {
+            int wanted = blockRows(bin, table, nextTimer, limit - done);
+            int closed =
+                    wanted > 0 && (done == 0 || hasTime.getAsBoolean()) ? closeBlock(bin, table, wanted, hasTime) : 0;
+            bin.windows.onClosed(closed);
+            done += closed;
+            if (closed == 0 || closed < wanted) {
                 break;
             }
-            if (closeFromDraft(bin, table)) {
-                bin.windows.removeFirst();
-                continue;
-            }
-            String rejection = table.equals(begun) ? runNext(table, table.head()) : run(bin, table, table.head());
-            if (isApart && rejection == null && !frame.isCold) {
-                frame.profiler.onCommit();
-                committer.commitOutputs(bin, null);
-                frame.profiler.end(frame.keyHash);
-                begun = table;
-            } else if ((rejection == null || keepTotal(bin)) && committer.finishTimer(bin, rejection, NO_VALUE, null)) {
-                begun = null;
-            } else {
-                break;
-            }
-            bin.windows.removeFirst();
         }
         return done;
     }
 
-    /// Returns false if the table's head has to be run.
-    private boolean closeFromDraft(Bin bin, WindowTable table) {
-        Draft draft = table.draft;
-        long timeMs = table.window.closingMs();
-        boolean isDrafted = draft != null
-                && draft.program.equals(programs.at(timeMs))
-                && !programs.suspects.mayIncludeAnyAt(timeMs)
-                && draft.findHead(table, table.total(table.head(), total), outputs);
-        if (isDrafted) {
-            committer.commitKept(bin, timeMs, outputs);
+    /// How many of the first table's rows close next, up to `most`.
+    private int blockRows(Bin bin, WindowTable table, @Nullable Slice nextTimer, int most) {
+        int rows = 0;
+        while (rows < most
+                && bin.windows.isLeading(rows)
+                && (nextTimer == null || isBefore(table, table.afterHead(rows), nextTimer))) {
+            rows++;
         }
-        return isDrafted;
+        return rows;
+    }
+
+    /// Closes up to so many of a table's next rows, and returns how many.
+    private int closeBlock(Bin bin, WindowTable table, int rows, BooleanSupplier hasTime) {
+        long timeMs = table.window.closingMs();
+        Draft draft = table.draft;
+        boolean isDraftValid = draft != null
+                && draft.program.equals(programs.at(timeMs))
+                && !programs.suspects.mayIncludeAnyAt(timeMs);
+        boolean hasFrame = false;
+        for (int done = 0; done < rows; done++) {
+            int row = table.head();
+            if (draft != null && isDraftValid && draft.findHead(table, table.total(row, total), outputs)) {
+                committer.commitKept(bin, timeMs, outputs);
+            } else if (done > 0 && !hasTime.getAsBoolean()) {
+                return done;
+            } else {
+                String rejection = hasFrame ? runNext(table, row) : run(bin, table, row);
+                hasFrame = isApart && rejection == null && !frame.isCold;
+                if (hasFrame) {
+                    commitOutputs(bin);
+                } else if ((rejection != null && !keepTotal(bin))
+                        || !committer.finishTimer(bin, rejection, NO_VALUE, null)) {
+                    return done;
+                }
+            }
+            table.removeHead();
+        }
+        return rows;
+    }
+
+    private void commitOutputs(Bin bin) {
+        frame.profiler.onCommit();
+        committer.commitOutputs(bin, null);
+        frame.profiler.end(frame.keyHash);
     }
 
     /// Adds up to `limit` rows to a table's draft, and returns the items done. The draft ends at a row that fails.
@@ -118,7 +138,7 @@ final class WindowCloser {
         } else {
             goOnWith(table, row);
         }
-        if (!program.rehearse(closing)) {
+        if (!program.rehearseClosing(window, total)) {
             return false;
         }
         drafted.truncate(0);
@@ -143,11 +163,12 @@ final class WindowCloser {
     /// Whether a sorted row comes before a timer of its time.
     boolean hasRowBefore(Bin bin, Slice other) {
         WindowTable table = bin.windows.first();
-        if (table == null) {
-            return false;
-        }
+        return table != null && isBefore(table, table.head(), other);
+    }
+
+    private boolean isBefore(WindowTable table, int row, Slice other) {
         timer.truncate(0);
-        Entries.writeTimer(timer, stage, table.key(table.head(), key), table.window.node(), table.window.startMs());
+        Entries.writeTimer(timer, stage, table.key(row, key), table.window.node(), table.window.startMs());
         return Entries.compare(new Slice().set(timer), other) < 0;
     }
 
@@ -169,7 +190,7 @@ final class WindowCloser {
     /// Returns why the row is rejected, or null. Nothing reaches the bin yet.
     private @Nullable String run(Bin bin, WindowTable table, int row) {
         begin(bin, table, row);
-        return program.run(closing);
+        return program.runClosing(window, total);
     }
 
     private void begin(Bin bin, WindowTable table, int row) {
@@ -177,14 +198,14 @@ final class WindowCloser {
         frame.begin(bin, window.closingMs(), table.key(row, key));
         frame.cause = cause;
         program = programs.at(window.closingMs());
-        closing = program.closingOf(window, table.total(row, total));
+        table.total(row, total);
         isApart = program.closesApart(window.node());
     }
 
     /// The same within the frame of an earlier row of the table, which had no effects but outputs.
     private @Nullable String runNext(WindowTable table, int row) {
         goOnWith(table, row);
-        return program.run(closing);
+        return program.runClosing(window, total);
     }
 
     private void goOnWith(WindowTable table, int row) {

@@ -49,8 +49,11 @@ public final class WindowTables {
     final WindowIndex index = new WindowIndex();
     private final AgendaBudget budget;
     private final TreeMap<Name, WindowTable> unsorted = new TreeMap<>();
-    /// The tables that have begun to close, which have one closing time.
+    /// The tables that have begun to close, which have one closing time. The [#first] is kept apart, so that its head
+    /// can change.
     private final PriorityQueue<WindowTable> closing = new PriorityQueue<>(1, WindowTable::compareHead);
+
+    private @Nullable WindowTable first;
     /// The table that nearly all new rows go to.
     private @Nullable WindowTable filling;
 
@@ -148,12 +151,12 @@ public final class WindowTables {
     /// Removes a row that has not closed. Its table stays until its closing time, even if it is empty.
     void remove(WindowTable table, int row) {
         table.remove(row);
-        onRemoved();
+        onRemoved(1);
     }
 
-    private void onRemoved() {
-        rows--;
-        repay(WindowIndex.BYTES_PER_ROW);
+    private void onRemoved(int count) {
+        rows -= count;
+        repay((long) count * WindowIndex.BYTES_PER_ROW);
     }
 
     /// Whether the rows for [#nextTurn] are few.
@@ -165,7 +168,7 @@ public final class WindowTables {
             }
             count += table.size() + 1;
         }
-        return closing.isEmpty() && count < Moment.CROWDED_ENTRIES;
+        return first == null && count < Moment.CROWDED_ENTRIES;
     }
 
     /// A table that closes by a time and whose [Draft] is unfinished, or is worth beginning. Null if there is none.
@@ -203,8 +206,11 @@ public final class WindowTables {
         filling = table.equals(filling) ? null : filling;
         if (table.size() == 0) {
             drop(table);
+        } else if (first == null) {
+            first = table;
         } else {
             closing.add(table);
+            yieldIfPassed(first);
         }
         return table.size() + 1;
     }
@@ -215,32 +221,52 @@ public final class WindowTables {
 
     /// Whether all tables for [#nextTurn] have been sorted.
     boolean isSorted() {
-        return !closing.isEmpty() && !hasUnsortedNext();
+        return first != null && !hasUnsortedNext();
     }
 
     /// The sorted table whose [WindowTable#head] closes next, or null once all of that time's have closed.
     @Nullable
     WindowTable first() {
-        return closing.peek();
+        return first;
     }
 
-    /// Removes the head of the [#first] table.
-    void removeFirst() {
-        WindowTable table = closing.remove();
-        table.removeHead();
-        onRemoved();
+    /// Whether the [#first] table has a row so many after its head, which closes before those of all other tables.
+    boolean isLeading(int later) {
+        WindowTable table = requireNonNull(first);
+        WindowTable rival = closing.peek();
+        return later < table.size()
+                && (later == 0 || rival == null || table.compareWithHead(table.afterHead(later), rival) < 0);
+    }
+
+    /// Must follow once the [#first] table has had so many heads removed.
+    void onClosed(int count) {
+        WindowTable table = requireNonNull(first);
+        onRemoved(count);
         if (table.size() == 0) {
+            first = closing.poll();
             drop(table);
         } else {
-            closing.add(table);
+            yieldIfPassed(table);
         }
+    }
+
+    private void yieldIfPassed(WindowTable leader) {
+        WindowTable rival = closing.peek();
+        if (rival != null && rival.compareHead(leader) < 0) {
+            first = closing.remove();
+            closing.add(leader);
+        }
+    }
+
+    private Stream<WindowTable> sorted() {
+        return Stream.concat(Stream.ofNullable(first), closing.stream());
     }
 
     private void drop(WindowTable table) {
         index.remove(table, rows);
         repay(TABLE_OVERHEAD_BYTES + table.arrayBytes() + (table.draft == null ? 0 : table.draft.heapBytes()));
         table.draft = null;
-        if (closing.isEmpty()) {
+        if (first == null) {
             nextTurn = unsorted.isEmpty()
                     ? Turn.NEVER
                     : Turn.ofTimers(unsorted.firstKey().window.closingMs());
@@ -249,7 +275,7 @@ public final class WindowTables {
 
     /// The tables for [#nextTurn], in the order in which a key's rows close.
     List<WindowTable> next() {
-        return Stream.concat(closing.stream(), unsorted.values().stream())
+        return Stream.concat(sorted(), unsorted.values().stream())
                 .takeWhile(table -> table.window.closingMs() == nextMs())
                 .sorted(WindowTable::compareWindow)
                 .toList();
@@ -257,8 +283,8 @@ public final class WindowTables {
 
     /// Takes the tables as they are now, cheaply. The result writes them out, on any thread.
     Consumer<ByteWriter> capture() {
-        List<Map.Entry<Window, Slice>> tables = new ArrayList<>(closing.size() + unsorted.size());
-        closing.forEach(table -> tables.add(Map.entry(table.window, table.share())));
+        List<Map.Entry<Window, Slice>> tables = new ArrayList<>(1 + closing.size() + unsorted.size());
+        sorted().forEach(table -> tables.add(Map.entry(table.window, table.share())));
         unsorted.forEach((name, table) -> tables.add(Map.entry(name.window, table.share())));
         return out -> {
             int lengthAt = out.reserve(Integer.BYTES);

@@ -135,7 +135,7 @@ class BinRunnerTest {
 
         for (int key = keys - 1; key >= 0; key--) {
             while (wordy.applyAhead(Event.of(15, "k" + key, "0")) != Passing.APPLIED) {
-                wordy.runner.applyDue(wordy.bin, 0, 1, () -> false);
+                wordy.runner.applyDue(wordy.bin, 0, wordy.bin.nextDueMs(), 1, () -> false);
                 assertThat(keptBytes.getAsLong()).isLessThan(3 * ROOMY / 2);
             }
             assertThat(keptBytes.getAsLong()).isLessThan(3 * ROOMY / 2).isLessThanOrEqualTo(wordy.heapBytes());

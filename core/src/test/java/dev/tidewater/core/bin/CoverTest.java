@@ -88,7 +88,7 @@ class CoverTest {
             total(5, "%05000d".formatted(key), 0, 4, 20, 2);
         }
         while (bin.outputs.get(Stage.REJECTS).size() < 999) {
-            bin.runner.applyDue(bin.bin, 0, 1, () -> true);
+            bin.runner.applyDue(bin.bin, 0, bin.bin.nextDueMs(), 1, () -> true);
         }
 
         long storedBytes = bin.cells.cells.entrySet().stream()

@@ -139,7 +139,7 @@ class LargeInputsTest {
         OneBin one = running(context -> LongStream.range(0, 100_000).forEach(tag -> context.setTimer(10, tag)));
         tryOnce(one);
         while (one.outputs.get(OUT).isEmpty()) {
-            one.runner.applyDue(one.bin, 0, 1, () -> true);
+            one.runner.applyDue(one.bin, 0, one.bin.nextDueMs(), 1, () -> true);
         }
 
         assertThat(one.heapBytes()).as("the heap that the crowd takes").isLessThan(2 << 20);
@@ -167,7 +167,7 @@ class LargeInputsTest {
         }
         while (one.bin.nextDueMs() == 10) {
             one.applyAhead(Event.of(11, "other", ""));
-            one.runner.applyDue(one.bin, 0, 100, () -> true);
+            one.runner.applyDue(one.bin, 0, one.bin.nextDueMs(), 100, () -> true);
             mostBytes = Math.max(mostBytes, one.heapBytes());
         }
 

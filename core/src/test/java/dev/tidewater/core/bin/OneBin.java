@@ -156,14 +156,14 @@ public final class OneBin {
             applyInTurn(event);
         }
         if (bin.nextDueMs() <= event.timestampMs() && random.nextInt(3) == 0) {
-            runner.applyDue(bin, 0, 1 + random.nextInt(4), () -> true);
+            runner.applyDue(bin, 0, bin.nextDueMs(), 1 + random.nextInt(4), () -> true);
         }
         return hasPassed;
     }
 
     void workOff(long throughMs) {
         while (bin.nextDueMs() <= throughMs) {
-            runner.applyDue(bin, 0, 100, () -> true);
+            runner.applyDue(bin, 0, bin.nextDueMs(), 100, () -> true);
         }
     }
 

@@ -80,7 +80,7 @@ class PortionsTest {
 
         while (one.bin.nextDueMs() == 10) {
             one.runner.rehearseDue(one.bin, 10, 16, () -> true);
-            one.runner.applyDue(one.bin, 0, 100, () -> true);
+            one.runner.applyDue(one.bin, 0, one.bin.nextDueMs(), 100, () -> true);
             assertThat(one.heapBytes()).isLessThan(3 * BUDGET_BYTES);
         }
 

@@ -80,7 +80,7 @@ class SealedWindowsTest {
         one.applyInTurn(Event.of(1, "a", "1"));
 
         assertThat(one.applyAhead(Event.of(16, "a", "16"))).isEqualTo(Passing.WAITS_FOR_CELL);
-        while (one.runner.applyDue(one.bin, 0, 100, () -> true) > 0) {
+        while (one.runner.applyDue(one.bin, 0, one.bin.nextDueMs(), 100, () -> true) > 0) {
             Thread.onSpinWait();
         }
         assertThat(one.runner.suspects().waiting())

@@ -202,7 +202,7 @@ class WindowTablesTest {
         });
         IntStream.rangeClosed(1, 7).forEach(key -> one.applyInTurn(Event.of(1, "" + key, "1")));
         for (int done = 1; done > 0; ) {
-            done = one.runner.applyDue(one.bin, 7, 100, () -> true);
+            done = one.runner.applyDue(one.bin, 7, one.bin.nextDueMs(), 100, () -> true);
         }
 
         assertThat(one.outputs.get(0)).containsExactly("12 3=");

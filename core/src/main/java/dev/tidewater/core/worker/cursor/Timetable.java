@@ -8,6 +8,7 @@ import dev.tidewater.core.bin.Turn;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.worker.holding.Holding;
 import dev.tidewater.core.worker.schedule.Quantum;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /// A cursor's time, and the timers and waiting records that it makes due in the cursor's bins.
 ///
 /// They are worked off by [Turn] across the bins, so that a crowd of records delays no bin's timers for their time.
+/// Only an [AgendaBlock] departs from that order.
 final class Timetable {
     /// So many timers of one time are a crowd, however few each bin has.
     private static final int CROWD_ITEMS = 512;
@@ -26,7 +28,7 @@ final class Timetable {
     private final BooleanSupplier hasTime;
     private final Alarms alarms;
     private final AgendaSearch search;
-    private final AgendaLookahead lookahead;
+    private final AgendaBlock block;
     /// While work is due: each value that [#allDueBeforeMs] has taken, with the offset of the record that brought it.
     private final TreeMap<Long, Long> triggers = new TreeMap<>();
 
@@ -52,7 +54,7 @@ final class Timetable {
         this.hasTime = quantum::hasTime;
         this.alarms = new Alarms(stage.binsPerLane());
         this.search = new AgendaSearch(runner, this, quantum);
-        this.lookahead = new AgendaLookahead(runner, members, alarms);
+        this.block = new AgendaBlock(runner, members, alarms);
         this.timeMs = startMs;
         this.frontierMs = startMs;
     }
@@ -92,7 +94,7 @@ final class Timetable {
     boolean fireTimers(long offset) {
         firedMs = timeMs;
         while (alarms.firstTurn() < Turn.ofRecords(timeMs)) {
-            if (!applySome(requireNonNull(members.get(alarms.firstBin())), offset)) {
+            if (!applySome(requireNonNull(members.get(alarms.firstBin())), offset, timeMs)) {
                 return false;
             }
         }
@@ -154,7 +156,8 @@ final class Timetable {
         for (long dueMs; (dueMs = nextDueMs()) < allDueBeforeMs(); ) {
             headItems = dueMs == headMs ? headItems : 0;
             headMs = dueMs;
-            if (!applySome(requireNonNull(members.get(alarms.firstBin())))) {
+            int bin = block.nextBin(allDueBeforeMs());
+            if (!applySome(requireNonNull(members.get(bin))) && !(quantum.remains() && block.endBefore(bin))) {
                 return false;
             }
         }
@@ -185,28 +188,28 @@ final class Timetable {
     }
 
     private boolean applySome(Holding holding) {
-        return applySome(
-                holding,
-                triggers.higherEntry(CursorMembers.binOf(holding).nextDueMs()).getValue());
+        Map.Entry<Long, Long> trigger =
+                triggers.higherEntry(CursorMembers.binOf(holding).nextDueMs());
+        return applySome(holding, trigger.getValue(), Math.min(trigger.getKey() - 1, block.lastMsFor(holding.number)));
     }
 
-    private boolean applySome(Holding holding, long causeOffset) {
+    private boolean applySome(Holding holding, long causeOffset, long throughMs) {
         if (!quantum.remains()) {
             return false;
         }
         Bin bin = CursorMembers.binOf(holding);
-        int items = lookahead.prepare(holding.number, quantum.items());
+        int items = block.prepare(holding.number, quantum.items());
         long dueMs = Turn.timeMs(alarms.turnOf(holding.number));
-        int done = runner.applyDue(bin, causeOffset, items, hasTime);
+        int done = runner.applyDue(bin, causeOffset, throughMs, items, hasTime);
         holding.countItems(quantum.spend(done));
         // A waiting source reads in bursts, so its events count when they cost time. An exchange's have counted.
         int records = bin.takeAwaitedRecords();
         awaitedRecords += records;
-        if (records > 0 && releaseMs != timeMs) {
+        if (records > 0) {
+            firstReleasedMs = releaseMs == timeMs ? Math.min(firstReleasedMs, dueMs) : dueMs;
             releaseMs = timeMs;
-            firstReleasedMs = dueMs;
         }
-        lookahead.onApplied(records);
+        block.onApplied(records);
         holding.countEvents(isExchange ? 0 : records);
         headItems += done;
         setAlarm(holding);
