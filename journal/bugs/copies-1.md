@@ -13,3 +13,6 @@ Refusing a copy whose order differs was rejected too: with enums as keys that de
 
 **In 0.6.0** a `ConcurrentHashMap` and its `newKeySet` keep their capacity too, from rules 6. Their serial form does not tell it, but each split of a spliterator halves the table, so the splits are counted.
 Keys that collide in a `Hashtable` or in a tree of eight or more, and the keys of a `WeakHashMap` or a subclass of `HashMap`, can still come in another order. That order is the same in every process, and Java promises none.
+
+**In 0.7.0** a `Hashtable` and the subclasses of it, of `HashMap` and of `HashSet` get the capacity that they had, from rules 7. A `Hashtable` is filled twice, since each filling reverses the keys that collide. A table in a wrapper had got the capacity that the first reader left it with, and now gets the original's.
+Refusing those classes would have rejected the input of jobs that are right today, such as any with a JSON library's subclass of `HashMap`. Only a `WeakHashMap` is refused. Eight keys in one slot, and `Properties`, still keep only the order that Java promises.

@@ -3,5 +3,6 @@
 - **Found by** the outside test of formats and clients.
 - **How it showed.** The reading job rejected each such record, and the reason named `@JsonFormat(shape = NUMBER)`, which mends it. Release 0.5.0 read them.
 - **Cause.** A key keeps its dates as milliseconds, and since [logic-5](logic-5.md) a topic's bare number must have 13 digits.
-- **Open.** Reading any number in a key would take the day `20270108` for 1970 again. Writing text would give a key other bytes than the stored keys of older jobs and Jackson's producers have. Neither was built.
-- **Test.** `JsonValuesTest.aKeyWithAnEarlyDateIsReadFromATopic`, which is expected to fail
+- **Not chosen.** Reading any number in a key would take the day `20270108` for 1970 again. Writing text would give a key other bytes than the stored keys of older jobs and Jackson's producers have. Refusing each new job whose key has a bare `Date` would refuse all those whose producers write text.
+- **Fix.** The reject stays, since nothing tells the number's unit. But `upgrade` refused the annotation that it asks for, as a change of the key's type. That changes no byte, and is now accepted, after which `rejects retry` feeds the records again.
+- **Tests.** `JsonValuesTest.anotherJobsKeyWithAnEarlyDateIsReadOnceItsUnitIsDeclared` and `UpgradeMeaningTest.aKeysDatesMayBeDeclaredAsTheMillisecondsThatTheyAre`
