@@ -11,6 +11,7 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -34,6 +35,7 @@ public final class WarmUp {
             Map.entry(Float.class, 0.5f),
             Map.entry(boolean.class, true),
             Map.entry(String.class, "text"),
+            Map.entry(ByteBuffer.class, ByteBuffer.allocate(1)),
             Map.entry(UUID.class, new UUID(1, 1)),
             Map.entry(BinSet.class, BinSet.of(1, 2, 4)));
 

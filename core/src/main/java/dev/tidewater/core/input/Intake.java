@@ -35,7 +35,7 @@ public final class Intake {
         DONE,
         /// It is an exchange's, and waits for the frontier.
         BUFFERED,
-        /// It is a bridge's copy, and waits for its time.
+        /// It does not count as an event here: a bridge's copy that waits for its time, or an exchange's late repeat.
         KEPT,
         /// It has met a cold cell and changed nothing, so it has to be applied again.
         COLD;
@@ -252,9 +252,10 @@ public final class Intake {
                     "not a record that Tidewater wrote to " + stage.topic());
             return Outcome.BUFFERED;
         }
-        if (exchanged.timeMs >= frontierMs) {
-            runner.keep(bin, exchanged.timeMs, exchanged.cause, record.key(), exchanged.content, Envelope.NONE);
+        if (exchanged.timeMs < frontierMs) {
+            return Outcome.KEPT;
         }
+        runner.keep(bin, exchanged.timeMs, exchanged.cause, record.key(), exchanged.content, Envelope.NONE);
         return Outcome.BUFFERED;
     }
 

@@ -20,6 +20,7 @@ import dev.tidewater.core.resize.Splice;
 import dev.tidewater.core.savepoint.SaveOrder;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;
+import dev.tidewater.core.wire.RelayHeader;
 import dev.tidewater.core.wire.Signer;
 import org.jspecify.annotations.Nullable;
 
@@ -158,8 +159,9 @@ public final class LaneInput {
             return formerRecords.contains(record);
         }
         Rewinds bearing = rewinds.of(record);
-        boolean isCopyOrFrontier =
-                classified.control != null ? classified.control.isFrontier() : classified.origin != null;
+        boolean isCopyOrFrontier = classified.control != null
+                ? classified.control.isFrontier()
+                : classified.origin != null || RelayHeader.isIn(record);
         return bearing.passesOver(lane.index(), record.offset())
                 || isFormer(record)
                 || (bearing.isStale(record) && isCopyOrFrontier);

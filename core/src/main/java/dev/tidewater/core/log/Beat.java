@@ -16,6 +16,12 @@ public record Beat(long lengthMs) {
         return Math.max(5, 2 * lengthMs);
     }
 
+    /// How much a writer may have the leader append to the exchanges for it. With 1,000 writers that comes to 12 MB a
+    /// second in all. A beat of no length allows nothing.
+    public long relayedBytesPerMs() {
+        return lengthMs == 0 ? 0 : 256 / lengthMs;
+    }
+
     /// How far it is from a time to the next multiple of a period, in any one unit. Whatever a clock shows, that is
     /// at most the period.
     public static long untilNext(long time, long period) {

@@ -9,6 +9,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.OutputPosition;
+import dev.tidewater.core.wire.RelayHeader;
 import dev.tidewater.sim.log.Brokers;
 import dev.tidewater.sim.log.Stored;
 import java.util.HashMap;
@@ -89,7 +90,7 @@ public final class OpenSendersAreAwaited implements Invariant {
             int binsPerLane = layout.stage(at.stage()).binsPerLane();
             Sender sender = new Sender(
                     new Bin(new LaneId(at.stage(), at.bin() / binsPerLane), at.bin() % binsPerLane), at.generation());
-            if (delivered.contains(sender)) {
+            if (delivered.contains(sender) && !stored.payload().headers().containsKey(RelayHeader.NAME)) {
                 throw broken(sender + " sends to an exchange after it has called all its records acknowledged");
             }
             if (!hasStandbys) {

@@ -496,6 +496,11 @@ public final class LaneWorker implements AutoCloseable {
         return isInformed;
     }
 
+    /// See [LaneLedger#format].
+    public int format() {
+        return ledger.format();
+    }
+
     public boolean isEvicted() {
         return ledger.isEvicted(context.writer().id());
     }

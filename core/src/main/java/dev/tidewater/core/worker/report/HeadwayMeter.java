@@ -120,7 +120,7 @@ public final class HeadwayMeter {
 
     private boolean awaitsLog(List<LaneWorker> lanes) {
         boolean awaits = !sent.stream().allMatch(AckBarrier::hasPassed);
-        sent = lanes.stream().map(lane -> lane.outlet.binsBarrier()).toList();
+        sent = lanes.stream().map(lane -> lane.outlet.appendedBarrier()).toList();
         return awaits;
     }
 
