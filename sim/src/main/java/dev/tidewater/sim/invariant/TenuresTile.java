@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -28,6 +29,13 @@ public final class TenuresTile implements Invariant {
     /// By generation, each bin's cuts that say how far the exchanges have acknowledged. They may come in any order.
     private final Map<Bin, NavigableMap<Integer, Cut>> wholeCuts = new HashMap<>();
 
+    private record Released(Bin bin, int generation) {}
+
+    /// The generations among those at each bin's last cut.
+    private final Map<Bin, Set<Integer>> knownAtCut = new HashMap<>();
+    /// The same at the start of each tenure whose release covered only the sinks.
+    private final Map<Released, Set<Integer>> knownToOpenReleases = new HashMap<>();
+
     private final ToIntFunction<LaneId> sinksOf;
 
     public TenuresTile(Layout layout) {
@@ -41,13 +49,13 @@ public final class TenuresTile implements Invariant {
             switch (record) {
                 case LedgerRecord.Assign assign -> begin(bin, assign.tenure());
                 case LedgerRecord.Released released -> {
-                    cut(bin, released.generation(), released.bins(), released.cuts(), released.sinksOnly());
+                    cut(bin, released.generation(), released.bins(), released.cuts(), released.sinksOnly(), true);
                     if (tenures(bin).removeFirst().generation() == newest.getOrDefault(bin, 0)) {
                         throw broken(bin + " was released to nobody");
                     }
                 }
                 case LedgerRecord.Scanned scanned -> {
-                    cut(bin, scanned.generation(), scanned.bins(), scanned.cuts(), scanned.sinksOnly());
+                    cut(bin, scanned.generation(), scanned.bins(), scanned.cuts(), scanned.sinksOnly(), false);
                     scannedMs.put(bin, startMs(bin));
                 }
                 case LedgerRecord.Delivered delivered ->
@@ -67,7 +75,7 @@ public final class TenuresTile implements Invariant {
         tenures(bin).add(tenure);
     }
 
-    private void cut(Bin bin, int generation, BinSet named, List<Cut> theirCuts, boolean sinksOnly) {
+    private void cut(Bin bin, int generation, BinSet named, List<Cut> theirCuts, boolean sinksOnly, boolean isRelease) {
         if (tenures(bin).isEmpty() || tenures(bin).getFirst().generation() != generation) {
             throw broken("generation " + generation + " cut " + bin + ", whose tenures are " + tenures(bin));
         }
@@ -78,7 +86,11 @@ public final class TenuresTile implements Invariant {
         }
         if (!sinksOnly) {
             noteWhole(bin, generation, cut);
+        } else if (isRelease) {
+            knownToOpenReleases.put(new Released(bin, generation), knownAtCut.getOrDefault(bin, Set.of()));
         }
+        knownAtCut.put(
+                bin, Set.copyOf(wholeCuts.getOrDefault(bin, new TreeMap<>()).keySet()));
     }
 
     private static Cut cutOf(Bin bin, BinSet named, List<Cut> theirCuts) {
@@ -87,15 +99,19 @@ public final class TenuresTile implements Invariant {
 
     private void noteWhole(Bin bin, int generation, Cut cut) {
         NavigableMap<Integer, Cut> known = wholeCuts.computeIfAbsent(bin, _ -> new TreeMap<>());
-        Map.Entry<Integer, Cut> before = known.floorEntry(generation);
-        Map.Entry<Integer, Cut> after = known.higherEntry(generation);
-        if (before != null) {
-            demandOrder(bin, before.getValue(), cut, cut.ordinals().size());
-        }
-        if (after != null) {
-            demandOrder(bin, cut, after.getValue(), cut.ordinals().size());
-        }
+        known.headMap(generation, true)
+                .forEach((earlier, before) -> demandWholeOrder(bin, earlier, before, generation, cut));
+        known.tailMap(generation, false)
+                .forEach((later, after) -> demandWholeOrder(bin, generation, cut, later, after));
         known.put(generation, cut);
+    }
+
+    /// A tenure that is released before it has been compared with the exchanges has only the counts that it began with.
+    private void demandWholeOrder(Bin bin, int earlier, Cut before, int later, Cut after) {
+        Set<Integer> known = knownToOpenReleases.get(new Released(bin, later));
+        if (known == null || known.contains(earlier)) {
+            demandOrder(bin, before, after, after.ordinals().size());
+        }
     }
 
     private void demandOrder(Bin bin, Cut before, Cut after, int channels) {
