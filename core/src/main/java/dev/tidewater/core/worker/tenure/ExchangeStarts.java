@@ -70,6 +70,10 @@ final class ExchangeStarts implements AutoCloseable {
     private final BitSet due = new BitSet();
 
     private final List<Scan> scans = new ArrayList<>();
+    /// By generation, the bins whose scan has yet to begin.
+    private final Map<Integer, BitSet> toScan = new TreeMap<>();
+    /// Whether a tenure has come since the last turn. They come a few in each, and should share one scan.
+    private boolean isGathering;
 
     ExchangeStarts(
             WriterContext context,
@@ -96,6 +100,7 @@ final class ExchangeStarts implements AutoCloseable {
             waiting.set(bin);
             withholding.set(bin, tenure.withholds());
             due.set(bin);
+            isGathering = true;
         }
     }
 
@@ -116,7 +121,7 @@ final class ExchangeStarts implements AutoCloseable {
     }
 
     boolean isIdle() {
-        return waits.isEmpty() && scans.isEmpty();
+        return waits.isEmpty() && toScan.isEmpty() && scans.isEmpty();
     }
 
     /// Lets up to so many tenures send, and returns whether it got anywhere.
@@ -127,25 +132,29 @@ final class ExchangeStarts implements AutoCloseable {
         }
         due.and(waiting);
 
-        Map<Integer, BitSet> toScan = new TreeMap<>();
         int startsLeft = mostStarts;
         for (int bin = due.nextSetBit(0); bin >= 0 && startsLeft > 0; bin = due.nextSetBit(bin + 1)) {
             due.clear(bin);
-            startsLeft -= advance(bin, requireNonNull(waits.get(bin)), toScan) ? 1 : 0;
+            startsLeft -= advance(bin, requireNonNull(waits.get(bin))) ? 1 : 0;
         }
-        toScan.forEach((generation, bins) -> scans.add(
-                new Scan(generation, new WitnessScan(context, lane, ledger, BinSet.copyOf(bins), generation))));
+        boolean hasBinsToScan = !toScan.isEmpty();
+        if (!isGathering) {
+            toScan.forEach((generation, bins) -> scans.add(
+                    new Scan(generation, new WitnessScan(context, lane, ledger, BinSet.copyOf(bins), generation))));
+            toScan.clear();
+        }
+        isGathering = false;
         if (waits.isEmpty()) {
             alarms.clear();
         }
         for (Scan scan : scans) {
             context.scheduler().submit(Share.LOADS, items -> read(scan, items));
         }
-        return startsLeft < mostStarts || !toScan.isEmpty();
+        return startsLeft < mostStarts || hasBinsToScan;
     }
 
     /// Returns whether the tenure has begun to send.
-    private boolean advance(int bin, Wait wait, Map<Integer, BitSet> toScan) {
+    private boolean advance(int bin, Wait wait) {
         Holding holding = holdings.get(bin);
         if (holding == null || !wait.tenure.equals(holding.tenure()) || wait.tenure.isStopped()) {
             forget(bin);
