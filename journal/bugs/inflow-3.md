@@ -12,3 +12,4 @@
 - **Cost.** Those changes are written at least twice. A job whose tables have one delay writes what it wrote before.
 - **What it leaves.** Beyond 32 MiB of waiting changes, the rest waits in the topic as before. So do the changes that `set-time-back` finds waiting, until they have been read again.
 - **Test.** `TwoDelaysTest`. Its case `andOneBehindMany` has 36 MiB of waiting changes, and is expected to fail.
+- **Weighed again in 0.7.0.** Waiting for `accept-gap` cannot bring the value back, and the load that follows consent would make all waiting changes count early. So the job still goes on, as it does for a value that is compacted during a stop.

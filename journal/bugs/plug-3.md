@@ -7,3 +7,4 @@
 - **What stays open.** The builder's copy never passes through a codec before the job looks into it. The loader could rewrite Avro's `deepCopy`, but a job's tests run with the stock library, and would then differ from the cluster. That was not tried. The manual now says which maps find keys by text.
 - **Cost.** A value with a map of `String` keys is now gone through once more when it is read, and the map is copied.
 - **Test.** `AvroTextsTest.eachMethodTakesTheOtherKindOfText`. `soDoesAMapThatAvroHasCopied` is expected to fail.
+- **Weighed again in 0.7.0.** Reading all keys as `String` would mend this lookup, and break that of a `Utf8` in the same copy. Refusing each map without `avro.java.string` would refuse most schemas. `aCopyFindsAStringIfTheSchemaAsksForThose` shows that this property is a remedy.
