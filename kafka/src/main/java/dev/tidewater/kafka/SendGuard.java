@@ -210,7 +210,7 @@ final class SendGuard {
             searchStart = search.position();
             Long found = search.found();
             if (found != null) {
-                appender.acknowledge(found);
+                appender.onFound(found);
             } else if (search.hasGap()) {
                 appender.stop("the log no longer shows whether a batch whose answer was lost is in it");
             }

@@ -23,6 +23,7 @@ import dev.tidewater.sim.world.Network;
 import dev.tidewater.sim.world.Scheduler;
 import dev.tidewater.sim.world.Violation;
 import java.io.PrintStream;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -97,6 +98,16 @@ public final class CopiersRun {
     /// Has another writer use a partition of the adopted topic.
     private void share(Partition target) {
         SimPartition partition = brokers.partition(target);
+        partition.observe(record -> {
+            if (record.producer() != Stored.OUTSIDER) {
+                scheduler.note(() -> "%s@%d has %s from #%d"
+                        .formatted(
+                                target,
+                                record.offset(),
+                                Arrays.toString(record.payload().value()),
+                                record.producer()));
+            }
+        });
         partition.setProducersClock(LongUnaryOperator.identity());
         scheduler.every(
                 dice.scale(50, 5_000) * MS,

@@ -49,7 +49,8 @@ public record CopyState(
         List<Long> earlier = Stream.concat(unfenced.stream(), Stream.ofNullable(holder))
                 .distinct()
                 .toList();
-        return new CopyState(at, producer, earlier, position, lastFailure == null ? trouble : lastFailure, consent);
+        boolean isNews = lastFailure != null && consent == Consent.UNASKED;
+        return new CopyState(at, producer, earlier, position, isNews ? lastFailure : trouble, consent);
     }
 
     /// For a holder that has fenced all earlier ones.

@@ -16,6 +16,9 @@ final class SinkCopier implements AutoCloseable {
     /// How long a holder is given to release the partition. Taking it by force stops all copiers of that one's log.
     private static final long RELEASE_MS = 300;
 
+    /// That time doubles with each holder that was overtaken before it could begin, so that one of two rivals gets on.
+    private static final int MOST_DOUBLINGS = 5;
+
     /// A successor scans about so much of the adopted topic.
     private static final long RECORD_MS = 1_000;
 
@@ -32,7 +35,7 @@ final class SinkCopier implements AutoCloseable {
         ENDED
     }
 
-    private record Claiming(long forceAtMs) implements Phase {}
+    private record Claiming(long sinceMs) implements Phase {}
 
     private record Recovering(CopyRecovery recovery) implements Phase {}
 
@@ -100,7 +103,7 @@ final class SinkCopier implements AutoCloseable {
         boolean worked = false;
         Phase before = phase;
         phase = switch (phase) {
-            case Plain.UNREAD -> new Claiming(nowMs + RELEASE_MS);
+            case Plain.UNREAD -> new Claiming(nowMs);
             case Claiming claiming -> claim(claiming, state, isWanted, nowMs);
             case Recovering(CopyRecovery recovery) -> {
                 worked = recovery.advance();
@@ -128,7 +131,8 @@ final class SinkCopier implements AutoCloseable {
                     ? claiming
                     : new Recovering(new CopyRecovery(log, sink, index, header(), state));
         }
-        if (isWanted && (state.holder() == null || nowMs >= claiming.forceAtMs())) {
+        long patienceMs = RELEASE_MS << Math.min(state.unfenced().size(), MOST_DOUBLINGS);
+        if (isWanted && (state.holder() == null || nowMs - claiming.sinceMs() >= patienceMs)) {
             copyLog.propose(state.claimedBy(log.producerId(), lastFailure));
         }
         return isWanted ? claiming : Plain.ENDED;

@@ -70,22 +70,27 @@ public final class CopiesAreExact {
         Map<String, List<Item>> staged = new TreeMap<>();
         brokers.partitions(sink.staged()).stream()
                 .flatMap(partition -> partition.records().stream())
-                .sorted(Comparator.comparingInt(record -> positionOf(record).incarnation()))
                 .forEach(record -> add(staged, record, timestampOf(record)));
         if (!hasLostRecords) {
             copied.keySet().forEach(key -> staged.putIfAbsent(key, List.of()));
         }
         for (Map.Entry<String, List<Item>> due : staged.entrySet()) {
             List<Item> found = copied.getOrDefault(due.getKey(), List.of());
+            int within = countWithin(due.getValue(), found);
             if (hasLostRecords
-                    ? !isWithin(due.getValue(), found)
+                    ? within < due.getValue().size()
                     : !due.getValue().equals(found)) {
-                return Optional.of("%s has %d records for the key %s, which are not the %d that were staged"
-                        .formatted(
-                                sink.topic(),
-                                found.size(),
-                                due.getKey(),
-                                due.getValue().size()));
+                return Optional.of(
+                        "%s has %d records for the key %s, which are not the %d that were staged; it lacks %s"
+                                .formatted(
+                                        sink.topic(),
+                                        found.size(),
+                                        due.getKey(),
+                                        due.getValue().size(),
+                                        due.getValue().stream()
+                                                .skip(within)
+                                                .limit(1)
+                                                .toList()));
             }
         }
         return Optional.empty();
@@ -111,11 +116,12 @@ public final class CopiesAreExact {
         return bytes == null ? "null" : HexFormat.of().formatHex(bytes);
     }
 
-    private static boolean isWithin(List<Item> some, List<Item> all) {
+    /// How many of some items, from the first on, are among others in that order.
+    private static int countWithin(List<Item> some, List<Item> all) {
         int found = 0;
         for (Item item : all) {
             found += found < some.size() && some.get(found).equals(item) ? 1 : 0;
         }
-        return found == some.size();
+        return found;
     }
 }

@@ -150,7 +150,8 @@ final class SimAppender implements Appender {
                     // Kafka refuses a batch that would leave a gap in its producer's sequence.
                     boolean leavesGap = !dated.isEmpty() && previous != null && partition.hasLost(previous);
                     boolean accepted = !leavesGap && partition.append(log.producerId(), sequence, batch, dated);
-                    Landmark landed = partition.end() > before ? partition.landmarkAt(partition.end() - 1) : last;
+                    Landmark landed =
+                            partition.end() > before || !dated.isEmpty() ? partition.lastOf(log.producerId()) : last;
                     log.reply(partition, retry, accepted ? () -> onAcknowledged(batch, landed) : this::onFenced);
                 }));
     }

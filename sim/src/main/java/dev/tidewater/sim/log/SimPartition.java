@@ -238,6 +238,13 @@ public final class SimPartition {
         return offset >= start && pastHoles(offset) < end ? lineage.at(pastHoles(offset)) : null;
     }
 
+    /// That of a producer's last record, if the log still has it.
+    @Nullable
+    Landmark lastOf(long producer) {
+        Long offset = lastOffsets.get(producer);
+        return offset == null ? null : lineage.at(offset);
+    }
+
     public boolean hasLost(Landmark seen) {
         return seen.offset() >= end
                 || (seen.offset() >= start && seen.isContradictedBy(lineage.at(pastHoles(seen.offset()))));

@@ -49,7 +49,12 @@ final class Accident {
         first.run();
         int before = job.logbook().acceptances();
         job.note(victims + " go back");
-        victims.forEach(victim -> job.world().brokers().goBack(victim, endOf(victim)));
+        victims.forEach(victim -> job.goBack(victim, endOf(victim)));
+        job.world().brokers().partitions().stream()
+                .filter(each -> AdoptedTopic.mendsItself(each.name().topic())
+                        && topics.test(each.name().topic()))
+                .filter(each -> each.end() > endOf(each) && dice.chance(0.2))
+                .forEach(each -> job.goBack(each, endOf(each)));
         if (dice.chance(0.5)) {
             job.suffer();
         }
@@ -110,7 +115,7 @@ final class Accident {
         Layout layout = job.cluster().recorded();
         Set<String> topics = Stream.concat(
                         layout.topics().stream().map(Topic::name), Stream.of(WholeJob.PARCELS, WholeJob.ACCOUNTS))
-                .filter(topic -> !topic.equals(layout.pulse().topic()))
+                .filter(topic -> !topic.equals(layout.pulse().topic()) && !AdoptedTopic.mendsItself(topic))
                 .collect(Collectors.toSet());
         return each -> topics.contains(each.name().topic());
     }

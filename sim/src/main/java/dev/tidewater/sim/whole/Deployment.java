@@ -21,6 +21,7 @@ import dev.tidewater.sim.fault.Fault;
 import dev.tidewater.sim.fault.Nemesis;
 import dev.tidewater.sim.invariant.Ledgers;
 import dev.tidewater.sim.invariant.Standing;
+import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Trios;
 import dev.tidewater.sim.state.RealStore;
 import dev.tidewater.sim.world.Dice;
@@ -36,6 +37,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,7 @@ final class Deployment implements AutoCloseable {
     private final Map<Cluster, Nemesis> nemeses = new LinkedHashMap<>();
     private @Nullable Trios trios;
     private final List<Resizer> resizers = new ArrayList<>();
+    private final Set<String> lossesIn = new HashSet<>();
     private final Set<Integer> deleted = new HashSet<>();
 
     /// What the last counts of the replaced jobs say.
@@ -137,6 +140,16 @@ final class Deployment implements AutoCloseable {
 
     boolean hasRestorePoint() {
         return world().logbook().entries().stream().anyMatch(RestorePoint.class::isInstance);
+    }
+
+    /// Has a partition lose all from an offset on.
+    void goBack(SimPartition victim, long offset) {
+        lossesIn.add(victim.name().topic());
+        world().brokers().goBack(victim, offset);
+    }
+
+    boolean hasLostIn(Predicate<String> topics) {
+        return lossesIn.stream().anyMatch(topics);
     }
 
     /// The highest that any layout has had.

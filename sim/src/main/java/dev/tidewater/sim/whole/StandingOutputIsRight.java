@@ -28,9 +28,13 @@ record StandingOutputIsRight(Brokers brokers, List<Standing> standings) {
     /// The earliest difference in the first sink that has one.
     Optional<String> differenceFrom(RightOutput right) {
         return right.sinks().stream()
-                .flatMap(sink -> difference(sink, byKey(sink, standingIn(sink)), byKey(sink, right.in(sink))).stream())
+                .flatMap(sink -> differenceIn(sink, right.in(sink)).stream())
                 .findFirst()
                 .or(() -> differenceOfLatest(right.latest()));
+    }
+
+    Optional<String> differenceIn(String sink, List<Item> right) {
+        return difference(sink, byKey(sink, standingIn(sink)), byKey(sink, right));
     }
 
     /// A record that is sent again after a loss may lie behind later ones, so a consumer goes by the ordinals.

@@ -50,8 +50,10 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param registry null unless the values of its topics have schema ids
 /// @param hasExtras whether it has [Baskets] and the values of [Retries] too
+/// @param adopts whether the stirred orders also go to an [AdoptedTopic]
 public record WholeJob(
-        int edition, Partitioning partitioning, @Nullable SchemaSource registry, boolean hasExtras) implements Job {
+        int edition, Partitioning partitioning, @Nullable SchemaSource registry, boolean hasExtras, boolean adopts)
+        implements Job {
     static final String ORDERS = "orders";
     static final String PARCELS = "parcels";
     static final String ACCOUNTS = "accounts";
@@ -98,6 +100,11 @@ public record WholeJob(
         KeyedStream<String, Long> orders = sturdy(flow.source(ORDERS, KEYS, inTopics, partitioning), ORDERS, inTopics)
                 .process("stir-orders", new Stirring(rates, edition, true, guard));
         orders.sink(STIRRED, inTopics);
+        if (adopts) {
+            orders.sink(AdoptedTopic.NAME, value -> value, inTopics)
+                    .timestamp(value -> value % 1_000_000)
+                    .adopt();
+        }
         if (hasExtras) {
             Baskets.addTo(orders, inTopics);
         }

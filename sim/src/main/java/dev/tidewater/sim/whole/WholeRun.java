@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 
 /// A run in which [WholeJob] goes through a few [Event]s in any order, under faults and while its producers go on. It
 /// has one rule, which is [StandingOutputIsRight]. Every fourth seed has a [SimRegistry], and three in eight have
-/// [Retries].
+/// [Retries]. As many have an [AdoptedTopic].
 public final class WholeRun {
     /// The seeds from this one on are of this kind.
     public static final long FIRST_SEED = 1_000_000_000;
@@ -72,6 +72,7 @@ public final class WholeRun {
     private final boolean hasExtras;
     private final @Nullable Retries retries;
     private final Producers producers;
+    private final @Nullable AdoptedTopic adopted;
     private final Deployment job;
 
     /// The code's editions, by the time from which the operator has been told that each is in force.
@@ -95,9 +96,10 @@ public final class WholeRun {
         partitioning = dice.pick(List.of(Partitioning.ANY, Partitioning.JAVA));
         registry = seed % 4 == 2 ? new SimRegistry(scheduler, new Dice(-seed)) : null;
         hasExtras = seed % 8 == 3 || seed % 8 == 4 || seed % 8 == 6;
+        boolean adopts = seed % 8 == 1 || seed % 8 == 4 || seed % 8 == 6;
         Setup setup = drawSetup();
         World world = World.of(
-                new Layout(new WholeJob(0, partitioning, registry, hasExtras).graph(), drawSpec()),
+                new Layout(new WholeJob(0, partitioning, registry, hasExtras, adopts).graph(), drawSpec()),
                 setup,
                 scheduler,
                 dice.split());
@@ -110,6 +112,7 @@ public final class WholeRun {
         scheduler.note(() -> "WHOLE %s under %s; %s, %s, %s"
                 .formatted(events, faults, partitioning, world.layout().spec(), setup));
         producers = new Producers(world, dice.split(), partitioning == Partitioning.JAVA, registry);
+        adopted = adopts ? new AdoptedTopic(world, 1 + (int) (seed % 5)) : null;
         job = new Deployment(world, dice.split(), faults);
         if (seed >= FIRST_WITH_TRIOS) {
             job.setTrios(new Trios(world.layout(), scheduler, new Dice(-seed).split()));
@@ -237,7 +240,8 @@ public final class WholeRun {
     }
 
     private void restore() {
-        begin(new Replacement(job, dice).replaceBy(new WholeJob(++lastEdition, partitioning, registry, hasExtras)));
+        begin(new Replacement(job, dice)
+                .replaceBy(new WholeJob(++lastEdition, partitioning, registry, hasExtras, adopted != null)));
         sinceStart = new Accident(job, dice);
         accident = null;
     }
@@ -406,6 +410,7 @@ public final class WholeRun {
         return job.standings()
                 .map(standings -> new StandingOutputIsRight(job.world().brokers(), standings))
                 .map(rule -> rule.differenceFrom(right)
+                        .or(() -> adopted == null ? Optional.empty() : adopted.difference(job, rule, right))
                         .or(() -> retries == null ? Optional.empty() : retries.difference(producers, rule::standingIn)))
                 .orElse(Optional.of("no leader gives the counts"));
     }

@@ -41,6 +41,10 @@ public final class OperatorsJob implements Job {
     public static final String NAME = "operators";
     public static final String PARCELS = "parcels";
     public static final String PASSED = "operators.passed";
+
+    /// An existing topic, which gets the same as [#PASSED] if the parameter `adopts` is 1.
+    public static final String ADOPTED = "deliveries";
+
     public static final String REGIONS = "operators.regions";
 
     private static final int ID_BITS = 8;
@@ -85,6 +89,11 @@ public final class OperatorsJob implements Job {
         KeyedStream<String, Long> orders = flow.source("operators.orders", KEYS, VALUES)
                 .dropRepeats("new-orders", OperatorsJob::idOf, Codecs.ints(), unit.multipliedBy(3));
         orders.sink(PASSED, VALUES);
+        if (params.integer("adopts", 0) > 0) {
+            orders.sink(ADOPTED, value -> value, VALUES)
+                    .timestamp(OperatorsJob::timeOf)
+                    .adopt();
+        }
         if (params.integer("baskets", 0) > 0) {
             Baskets.addTo(orders, VALUES);
         }

@@ -27,6 +27,7 @@ final class OperatorsSubject implements Subject {
     public Blueprint addTo(Blueprint blueprint, Path dir) {
         return blueprint
                 .withParam("baskets", "1")
+                .withParam("adopts", "1")
                 .with(Setting.JOB, OwnJobs.pack(new OperatorsJob(), dir).toString())
                 .withParam("padding", "2000")
                 .withParam("life", "90s");
@@ -35,6 +36,7 @@ final class OperatorsSubject implements Subject {
     @Override
     public void createTopics(Config cluster) {
         OwnJobs.createBridged(cluster, OperatorsJob.PARCELS);
+        OwnJobs.createBridged(cluster, OperatorsJob.ADOPTED);
     }
 
     @Override
