@@ -32,7 +32,7 @@ public final class LateOutput {
                 ? Optional.empty()
                 : Optional.of("is %s, and %d s behind"
                         .formatted(
-                                meter.demand() < 1 ? "catching up" : isFull(reports) ? "overloaded" : "losing ground",
+                                meter.isCatchingUp() ? "catching up" : isFull(reports) ? "overloaded" : "losing ground",
                                 Math.ceilDiv(meter.last().lagMs(), 1000)));
     }
 

@@ -21,10 +21,16 @@ final class WriterMeter {
 
     private static final double SMOOTHING = 0.4;
 
+    /// A bridge's time moves in leaps while it reads a history, so its lag grows for some seconds in between.
+    private static final long TREND_MS = 60_000;
+
     private record Lag(long timeMs, long lagMs) {}
 
     /// The reports of an unbroken lag, back to the newest that is old enough to be [#LASTING_MS] ago.
     private final Deque<Lag> lags = new ArrayDeque<>();
+
+    /// The same for the last [#TREND_MS].
+    private final Deque<Lag> trend = new ArrayDeque<>();
 
     private final double[] events;
     private final double[] busyMicros;
@@ -55,9 +61,12 @@ final class WriterMeter {
         if (load.lagMs() <= WorkerMessage.Load.LAGGING_MS) {
             onTimeMs = nowMs;
             lags.clear();
+            trend.clear();
             return;
         }
         lags.addLast(new Lag(nowMs, load.lagMs()));
+        trend.addLast(lags.getLast());
+        trend.removeIf(lag -> nowMs - lag.timeMs() > TREND_MS);
         while (lags.stream().skip(1).anyMatch(lag -> nowMs - lag.timeMs() >= LASTING_MS)) {
             lags.removeFirst();
         }
@@ -84,6 +93,12 @@ final class WriterMeter {
         return !lags.isEmpty()
                 && timeMs - lags.getFirst().timeMs() >= LASTING_MS
                 && last.lagMs() + lagGrowth() * CLEARING_MS > 0;
+    }
+
+    /// Whether its lag is shrinking, or is less than it was a minute ago.
+    boolean isCatchingUp() {
+        return demand() < 1
+                || (!trend.isEmpty() && last.lagMs() < trend.getFirst().lagMs());
     }
 
     /// For how long it has lagged without a break.

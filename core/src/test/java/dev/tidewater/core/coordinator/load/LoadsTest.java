@@ -7,6 +7,7 @@ import dev.tidewater.core.coordinator.Fixtures;
 import dev.tidewater.core.message.Usage;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.Layout;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,15 @@ class LoadsTest {
     void theGrowthOfALagSaysHowMuchAWriterIsAskedToDo() {
         assertThat(afterLags(600, 1_100, 1_600, 2_100).demand()).isCloseTo(2, within(0.01));
         assertThat(afterLags(20_000, 17_000, 14_000).demand()).isCloseTo(0.25, within(0.01));
+    }
+
+    @Test
+    void aPauseInALongCatchUpIsNoOverloadUntilItHasLastedAMinute() {
+        LongStream stalled = LongStream.range(0, 70).map(second -> 2_000_000 + second * 1_000);
+        long[] lagsMs = LongStream.concat(LongStream.of(9_000_000), stalled).toArray();
+        assertThat(afterLags(Arrays.copyOf(lagsMs, 20)).isCatchingUp()).isTrue();
+        assertThat(afterLags(lagsMs).isCatchingUp()).isFalse();
+        assertThat(afterLags(600, 1_100, 1_600, 2_100).isCatchingUp()).isFalse();
     }
 
     @Test
