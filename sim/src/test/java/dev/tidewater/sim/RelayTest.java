@@ -69,8 +69,9 @@ class RelayTest {
 
     @Test
     void noFrontierPassesARecordWhoseReportWasLostAndItsWriterAppendsItAtOnce() {
-        Machine leader = scene.cluster.coordinators().getFirst().machine();
-        Runnable heal = scene.world.network().cut((from, to) -> to.equals(leader) && from instanceof Machine);
+        List<?> coordinators =
+                scene.cluster.coordinators().stream().map(Node::machine).toList();
+        Runnable heal = scene.world.network().cut((from, to) -> coordinators.contains(to) && from instanceof Machine);
         scene.send("k", "lost");
         scene.world.scheduler().runFor(100 * MS);
         heal.run();
