@@ -45,11 +45,14 @@ final class FollowerLags {
         return lagsMs;
     }
 
-    /// A follower that is silent may only be cut off from this process. Its leader then speaks for it.
+    /// A follower that is silent may only be cut off from this process. Its leader then speaks for it. So it does where
+    /// the follower's answer leaves a partition out, but that word may be old, and counts as of its own time.
     private OptionalLong lagMs(Partition partition, Replicas replicas, int follower) {
         Ends told = answersOf(follower).peekLast();
         Ends vouched = replicated.get(replicas.leader());
-        Ends latest = told == null || (vouched != null && vouched.askedMs() > told.askedMs()) ? vouched : told;
+        Ends latest = told == null || endOf(told, partition) < 0 || (vouched != null && vouched.askedMs() > told.askedMs())
+                ? vouched
+                : told;
         long end =
                 Math.max(endOf(told, partition), replicas.inSync().contains(follower) ? endOf(vouched, partition) : -1);
         if (latest == null || end < 0) {

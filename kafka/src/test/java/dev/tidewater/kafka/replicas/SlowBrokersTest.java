@@ -55,6 +55,24 @@ class SlowBrokersTest {
         assertThat(slowWithin(2)).containsExactly(2);
     }
 
+    /// A follower says nothing of a partition that has had no record since its leader changed.
+    @Test
+    void aLeaderIsNotSlowForWhatItOnceSaidOfAPartitionThatHasSinceGoneQuiet() {
+        long quietEnd = nowMs + 500;
+        Partition quiet = new Partition("t", 0);
+        for (long endMs = nowMs + 20_000; nowMs < endMs; nowMs += 100) {
+            List<Ends> answers = round().answers().stream()
+                    .filter(ends -> ends.kind() == Ends.Kind.OWN)
+                    .map(ends -> {
+                        Map<Partition, Long> offsets = new HashMap<>(ends.offsets());
+                        offsets.compute(quiet, (_, _) -> ends.broker() == 0 ? Long.valueOf(quietEnd) : null);
+                        return new Ends(ends.broker(), ends.kind(), ends.askedMs(), ends.answeredMs(), offsets);
+                    })
+                    .toList();
+            assertThat(judge.onRound(map(), new Round(answers, Map.of())).slow()).isEmpty();
+        }
+    }
+
     @Test
     void anHourOfUnevenOverloadMakesNobodySlow() {
         Random random = new Random(1);
