@@ -50,9 +50,10 @@ final class FollowerLags {
     private OptionalLong lagMs(Partition partition, Replicas replicas, int follower) {
         Ends told = answersOf(follower).peekLast();
         Ends vouched = replicated.get(replicas.leader());
-        Ends latest = told == null || endOf(told, partition) < 0 || (vouched != null && vouched.askedMs() > told.askedMs())
-                ? vouched
-                : told;
+        Ends latest =
+                told == null || endOf(told, partition) < 0 || (vouched != null && vouched.askedMs() > told.askedMs())
+                        ? vouched
+                        : told;
         long end =
                 Math.max(endOf(told, partition), replicas.inSync().contains(follower) ? endOf(vouched, partition) : -1);
         if (latest == null || end < 0) {

@@ -130,8 +130,9 @@ public final class SlowBrokers {
         map.holders().forEach(this::conductOf);
         conducts.forEach((broker, conduct) -> {
             conduct.unheardRounds = answerers.contains(broker) ? 0 : conduct.unheardRounds + 1;
-            if (!map.live().contains(broker)
-                    || (!conduct.isSlow && (map.isCatchingUp(broker) || map.isReceiving(broker)))) {
+            // One that trailed before it left the in-sync sets was dropped for that, and has not just started.
+            boolean isStarting = conduct.trailedRounds() == 0 && map.isCatchingUp(broker);
+            if (!map.live().contains(broker) || (!conduct.isSlow && (isStarting || map.isReceiving(broker)))) {
                 conduct.onAbsent();
             } else if (!answerers.isEmpty()) {
                 boolean isLate = late.contains(broker);

@@ -69,7 +69,8 @@ class SlowBrokersTest {
                         return new Ends(ends.broker(), ends.kind(), ends.askedMs(), ends.answeredMs(), offsets);
                     })
                     .toList();
-            assertThat(judge.onRound(map(), new Round(answers, Map.of())).slow()).isEmpty();
+            assertThat(judge.onRound(map(), new Round(answers, Map.of())).slow())
+                    .isEmpty();
         }
     }
 
@@ -115,6 +116,15 @@ class SlowBrokersTest {
         slowFollower(1);
         assertThat(slowWithin(60)).isEmpty();
         assertThat(verdict.proven()).containsExactlyInAnyOrder(0, 2);
+    }
+
+    @Test
+    void oneThatItsLeaderDropsForTrailingIs() {
+        partitions.replaceAll((_, _) -> new Replicas(ALL, 0, Set.copyOf(ALL)));
+        slowFollower(1);
+        assertThat(slowWithin(1)).isEmpty();
+        partitions.replaceAll((_, _) -> new Replicas(ALL, 0, Set.of(0, 2)));
+        assertThat(slowWithin(2)).containsExactly(1);
     }
 
     @Test
