@@ -61,7 +61,7 @@ Kafka has no call that takes a replica out of the in-sync set. These come closes
 - **Replication throttles** spare replicas that are in sync, and their rate is a setting of the whole broker.
 - **Unregistering the broker** affects every topic of the cluster.
 
-So `status` asks the operator to repair or stop the broker.
+So `status` asks the operator to repair or stop the broker. Since 0.7.0, Tidewater's own brokers [go on without it](slow-followers.md).
 
 ## The thresholds in 0.5.0
 

@@ -1,6 +1,6 @@
 # follower-1: A slow broker delays output as a follower
 
-**Open.**
+**Open on a stock Kafka.** Tidewater's own brokers [go on without such a follower](../slow-followers.md).
 
 - **Found by** the runs with [a slow broker](../slow-brokers.md#what-is-left-the-slow-follower).
 - **How it shows.** The broker loses its leaderships within seconds, but with a slow disk, scores still waited for up to 15 s. All output was right.
