@@ -51,7 +51,9 @@ final class AdoptedCheck {
         }
     }
 
-    private final Scope scope;
+    private final Logs logs;
+    private final Duration patience;
+    private final Verdict.Builder verdict;
     private final AdoptedSink sink;
     private final List<Share> shares = new ArrayList<>();
     private final Map<Partition, Long> positions = new HashMap<>();
@@ -63,28 +65,31 @@ final class AdoptedCheck {
     private boolean keepsTimestamps = true;
     private boolean isTrimmed;
 
-    private AdoptedCheck(Scope scope, AdoptedSink sink) {
-        this.scope = scope;
+    /// @param patience how long to wait for a further copy while some are due
+    AdoptedCheck(Logs logs, AdoptedSink sink, Duration patience, Verdict.Builder verdict) {
+        this.logs = logs;
+        this.patience = patience;
+        this.verdict = verdict;
         this.sink = sink;
     }
 
     static void run(Scope scope) {
         for (AdoptedSink sink : scope.layout().adoptedSinks()) {
             if (scope.accepted().isEmpty()) {
-                new AdoptedCheck(scope, sink).run();
+                new AdoptedCheck(scope.logs(), sink, scope.patience(), scope.verdict()).run();
             } else {
                 scope.verdict().unjudged("the copies in %s, which may repeat after a loss".formatted(sink.topic()));
             }
         }
     }
 
-    private void run() {
-        String topicId = scope.logs().topicId(sink.staged());
+    void run() {
+        String topicId = logs.topicId(sink.staged());
         IntStream.range(0, sink.partitions()).forEach(index -> shares.add(new Share(sink.staged(index), topicId)));
         shares.forEach(share -> readOn(share.staged, record -> onStaged(share, record)));
         readCopies();
         long foundNs = System.nanoTime();
-        while (missing() > 0 && System.nanoTime() - foundNs < scope.patience().toNanos()) {
+        while (missing() > 0 && System.nanoTime() - foundNs < patience.toNanos()) {
             Waits.sleep(POLL);
             long before = missing();
             readCopies();
@@ -95,8 +100,8 @@ final class AdoptedCheck {
 
     /// A number of partitions is recorded before it is used, so the copy logs are read after the ends are fixed.
     private void readCopies() {
-        List<Partition> targets = sink.targets(scope.logs().partitions(sink.topic(), 1));
-        Map<Partition, Long> ends = scope.logs().ends(targets);
+        List<Partition> targets = sink.targets(logs.partitions(sink.topic(), 1));
+        Map<Partition, Long> ends = logs.ends(targets);
         for (int index = 0; index < sink.partitions(); index++) {
             readOn(sink.copyLog(index), record -> {
                 CopyState state = CopyState.of(new StockRecord(record));
@@ -109,14 +114,14 @@ final class AdoptedCheck {
     }
 
     private void readOn(Partition partition, Consumer<ConsumerRecord<byte[], byte[]>> visitor) {
-        readOn(partition, requireNonNull(scope.logs().ends(List.of(partition)).get(partition)), visitor);
+        readOn(partition, requireNonNull(logs.ends(List.of(partition)).get(partition)), visitor);
     }
 
     /// Reads from where it last stopped. Another writer's open transaction must not hide later copies.
     private void readOn(Partition partition, long end, Consumer<ConsumerRecord<byte[], byte[]>> visitor) {
         long position = positions.getOrDefault(partition, 0L);
         while (position < end) {
-            try (Logs.Cursor cursor = scope.logs().openWithAborted(partition, position)) {
+            try (Logs.Cursor cursor = logs.openWithAborted(partition, position)) {
                 while (position < end) {
                     cursor.poll(POLL).stream()
                             .filter(record -> record.offset() < end)
@@ -193,28 +198,26 @@ final class AdoptedCheck {
 
     private void conclude() {
         long missing = missing();
-        if (missing > 0 && (isTrimmed || scope.logs().isCompacted(sink.topic()))) {
-            scope.verdict()
-                    .unjudged("what %s holds, since Kafka may have removed the %d copies that it lacks"
-                            .formatted(sink.topic(), missing));
+        if (missing > 0 && (isTrimmed || logs.isCompacted(sink.topic()))) {
+            verdict.unjudged("what %s holds, since Kafka may have removed the %d copies that it lacks"
+                    .formatted(sink.topic(), missing));
         } else if (missing > 0) {
             report(Finding.Kind.LOST, "%d staged records have no copy".formatted(missing));
         } else if (shares.stream()
                 .anyMatch(share -> share.contents != 0 || (keepsTimestamps && share.timestamps != 0))) {
             report(Finding.Kind.ALTERED, "the copies differ from the staged records");
         } else {
-            scope.verdict()
-                    .outputs(
-                            sink.topic(),
-                            shares.stream()
-                                    .mapToLong(share -> share.found.cardinality())
-                                    .sum());
+            verdict.outputs(
+                    sink.topic(),
+                    shares.stream()
+                            .mapToLong(share -> share.found.cardinality())
+                            .sum());
         }
     }
 
     private void report(Finding.Kind kind, String detail) {
         if (reported.add(kind)) {
-            scope.verdict().add(new Finding(kind, 0, sink.topic(), detail));
+            verdict.add(new Finding(kind, 0, sink.topic(), detail));
         }
     }
 }
