@@ -72,3 +72,8 @@ Brokers served 19,000 requests a second.
 - **Both copies of a bin were lost.** The takers had fenced and scanned after 0.6 s, and then replayed for up to 4.3 s. All alerts waited for that.
 - **The drain waited for the store,** whose machines were 77% busy or stolen. It took thirty times its limit.
 - **Slower machines.** The load machine with the worst steady scores fed a worker that lost 39% of its time. That worker and two others were demoted.
+
+## The next question
+
+Since that run, the brokers go on without a slow follower, small exchange records ride with the frontier reports, a drain goes to standbys that have time, and covered bins are checkpointed every minute.
+One machine showed each apart, but it has no hosts that turn slow by themselves. Do the waits above end, and do the in-sync sets stay calm among such hosts?
