@@ -89,8 +89,10 @@ class StandbyTest {
     @Test
     void checkpointsAreRareUntilTheStandbyIsLost() {
         BinStatus before = ledger.status(0);
-        feed(200, 2);
+        feed(35, 2);
         assertThat(ledger.status(0).current()).isEqualTo(before.current());
+        feed(30, 2);
+        assertThat(ledger.status(0).current()).isNotEqualTo(before.current());
 
         standbyOf(0).kill();
         feed(8, 2);

@@ -105,7 +105,8 @@ final class Writers implements AutoCloseable {
                 memory.backlogBytes(),
                 memory.agendaBytes(),
                 usual.handoffBoundMs(),
-                usual.sliceItems());
+                usual.sliceItems(),
+                usual.pinCheckpoints());
     }
 
     /// Job code never meets an interrupt, which it could take for a failure of its input.

@@ -49,7 +49,8 @@ public record Setup(
                 worker.backlogBytes(),
                 worker.agendaBytes(),
                 worker.handoffBoundMs(),
-                worker.sliceItems());
+                worker.sliceItems(),
+                worker.pinCheckpoints());
         return new Setup(workers, threads, coordinators, changed, coordinator, state, delayUs, batchRecords);
     }
 
@@ -137,7 +138,9 @@ public record Setup(
                 dice.chance(0.3) ? dice.scale(1, 5_000) : usual.backlogBytes(),
                 dice.chance(0.4) ? (int) dice.scale(1, 5_000) : usual.agendaBytes(),
                 dice.chance(0.4) ? dice.scale(1, 500) : usual.handoffBoundMs(),
-                dice.oneOf(1, 3, 20, usual.sliceItems()));
+                dice.oneOf(1, 3, 20, usual.sliceItems()),
+                // Few runs last for twenty.
+                workers == 2 ? usual.pinCheckpoints() : 1);
         PaceLimits pace = dice.chance(0.7)
                 ? PaceLimits.DEFAULT
                 : new PaceLimits(dice.scale(1 << 20, 1 << 25), 1 << 27, dice.between(1, 2), dice.between(2, 8), 0);

@@ -37,7 +37,7 @@ public final class Sweeper {
     /// How fast all lanes together are read back, unless a pass would then take over a day.
     public static final long LEAST_BYTES_PER_SECOND = 4 << 20;
 
-    /// As long as the rarest checkpoints are apart, at the default interval.
+    /// The garbage of so long is about 1% of a large store.
     public static final long LONGEST_REST_MS = 300_000;
 
     /// More would take the leader's network in bursts.

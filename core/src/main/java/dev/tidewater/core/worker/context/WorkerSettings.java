@@ -7,6 +7,7 @@ package dev.tidewater.core.worker.context;
 /// @param agendaBytes the heap that its bins share for timers, open windows and buffered records
 /// @param handoffBoundMs how long past its time a handoff may take before the owner releases where it stands
 /// @param sliceItems how many events and timers one cursor handles before others get their turn
+/// @param pinCheckpoints by how many rare checkpoints a standby's pin may fall behind
 public record WorkerSettings(
         long heartbeatMs,
         long checkpointMs,
@@ -14,9 +15,10 @@ public record WorkerSettings(
         long backlogBytes,
         int agendaBytes,
         long handoffBoundMs,
-        int sliceItems) {
+        int sliceItems,
+        int pinCheckpoints) {
     public static final WorkerSettings DEFAULT =
-            new WorkerSettings(200, 5_000, 32 << 20, 32 << 20, 64 << 20, 1_000, 512);
+            new WorkerSettings(200, 5_000, 32 << 20, 32 << 20, 64 << 20, 1_000, 512, 20);
 
     /// What takes the place of [#sliceItems] in a backlog. Limits on memory are checked between turns, and a usual
     /// slice may write a MiB.
@@ -24,14 +26,15 @@ public record WorkerSettings(
         return sliceItems * Math.clamp(backlogBytes >> 20, 1, 64);
     }
 
-    /// The time between the checkpoints of a bin that has a warm standby.
+    /// The time between the checkpoints of a bin that has a warm standby. The loss of both copies replays as
+    /// much. See `journal/both-copies.md`.
     public long rareCheckpointMs() {
-        return 60 * checkpointMs;
+        return 12 * checkpointMs;
     }
 
     /// How far a standby's pin may fall behind the current checkpoint.
     public long pinMs() {
-        return 4 * rareCheckpointMs();
+        return pinCheckpoints * rareCheckpointMs();
     }
 
     /// The least time between two marks of a lane's bins.
