@@ -40,6 +40,10 @@ final class ReadAhead implements AutoCloseable {
         requireNonNull(reader).advance();
     }
 
+    boolean isOpen() {
+        return reader != null;
+    }
+
     long position() {
         return requireNonNull(reader).position();
     }
