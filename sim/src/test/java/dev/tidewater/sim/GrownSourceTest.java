@@ -49,9 +49,10 @@ class GrownSourceTest {
         }
     }
 
+    /// Its bins have standbys, and so a minute between checkpoints.
     @Test
     void soDoesOneThatHasKeptCheckpointsFromBeforeThat() throws IOException {
-        try (ResizeLossScene scene = new ResizeLossScene(2, 1_000)) {
+        try (ResizeLossScene scene = new ResizeLossScene(2, 5_000)) {
             scene.passMs(12_000);
             scene.addPartitions();
             scene.passMs(3_000);
