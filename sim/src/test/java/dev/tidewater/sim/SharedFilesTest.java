@@ -58,10 +58,10 @@ class SharedFilesTest {
 
     @Test
     void anOldStandbyIsRenewedOnceAndThenUploadsLittleWhenItIsPromoted() {
-        sendRounds(50);
+        sendRounds(17);
         assertThat(renewed).isEqualTo(ledger.all());
         renewed = BinSet.EMPTY;
-        sendRounds(30);
+        sendRounds(10);
         assertThat(renewed).isEqualTo(BinSet.EMPTY);
 
         long before = sum(SimDrive::uploadedBytes);
@@ -123,7 +123,7 @@ class SharedFilesTest {
     private void sendRounds(int count) {
         for (int i = 0; i < count; i++) {
             sendRound();
-            scene.pass(1);
+            scene.pass(3);
         }
     }
 
