@@ -3,6 +3,7 @@ package dev.tidewater.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.sim.cluster.Janitor;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.cluster.WorkerNode;
@@ -36,6 +37,7 @@ class ReturningDisksTest {
                 .withState(new StateHabits(false, 200 * Scheduler.MS, 0, Integer.MAX_VALUE, Integer.MAX_VALUE)));
         Ledgers ledgers = new Ledgers(scene.world.layout(), scene.world.brokers(), scene.world.scheduler());
         ledgers.watch(new DiskIsOnlyACache(ledgers, scene.world.store()));
+        Janitor.employ(scene.cluster, ledgers::onDeletion);
         sendToAll();
         scene.pass(30);
         scene.cluster.nodes().forEach(Node::kill);

@@ -9,6 +9,7 @@ import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.sim.cluster.Janitor;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.cluster.WorkerNode;
 import dev.tidewater.sim.invariant.DiskIsOnlyACache;
@@ -40,6 +41,7 @@ class SharedFilesTest {
 
     SharedFilesTest() {
         ledgers.watch(new DiskIsOnlyACache(ledgers, scene.world.store()));
+        Janitor.employ(scene.cluster, ledgers::onDeletion);
         scene.pass(10);
         assertThat(scene.leader().status().binsWithoutStandby()).isZero();
         ledgers.watch(new Invariant() {
@@ -58,11 +60,13 @@ class SharedFilesTest {
 
     @Test
     void anOldStandbyIsRenewedOnceAndThenUploadsLittleWhenItIsPromoted() {
-        sendRounds(17);
+        sendRounds(5);
+        passWithoutChanges(45);
         assertThat(renewed).isEqualTo(ledger.all());
         renewed = BinSet.EMPTY;
-        sendRounds(10);
+        passWithoutChanges(30);
         assertThat(renewed).isEqualTo(BinSet.EMPTY);
+        sendRounds(5);
 
         long before = sum(SimDrive::uploadedBytes);
         WorkerNode owner = holderOfBinZero(true);
@@ -123,7 +127,15 @@ class SharedFilesTest {
     private void sendRounds(int count) {
         for (int i = 0; i < count; i++) {
             sendRound();
-            scene.pass(3);
+            scene.pass(1);
+        }
+    }
+
+    /// Records without a key are rejected. They change no cell, but bring new checkpoints, and so new pins.
+    private void passWithoutChanges(int seconds) {
+        for (int i = 0; i < seconds; i++) {
+            scene.send("", "keyless");
+            scene.pass(1);
         }
     }
 

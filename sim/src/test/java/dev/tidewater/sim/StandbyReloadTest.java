@@ -7,6 +7,7 @@ import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.sim.LoadedScene.Extra;
 import dev.tidewater.sim.LoadedScene.Load;
+import dev.tidewater.sim.cluster.Janitor;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.cluster.WorkerNode;
 import dev.tidewater.sim.invariant.DiskIsOnlyACache;
@@ -49,6 +50,7 @@ class StandbyReloadTest {
         try (Scene scene = new Scene(setup)) {
             Ledgers ledgers = new Ledgers(scene.world.layout(), scene.world.brokers(), scene.world.scheduler());
             ledgers.watch(new DiskIsOnlyACache(ledgers, scene.world.store()));
+            Janitor.employ(scene.cluster, ledgers::onDeletion);
             LaneLedger ledger = ledgers.of(new LaneId(0, 0));
             sendRounds(scene, 3);
             scene.cluster.workers().forEach(WorkerNode::kill);
