@@ -44,6 +44,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             PlanCommand.class,
             ScheduleCommand.class,
             AutopilotCommand.class,
+            PinCommand.class,
+            PinCommand.Undo.class,
             UpgradeCommand.class,
             VersionsCommand.class,
             SchemasCommand.class,

@@ -2,8 +2,10 @@ package dev.tidewater.cli;
 
 import static dev.tidewater.node.config.Values.sizeText;
 import static dev.tidewater.node.config.Values.word;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.tidewater.core.coordinator.view.PlanView;
+import dev.tidewater.core.model.UsersText;
 import dev.tidewater.node.Operator;
 import dev.tidewater.node.config.Values;
 import java.util.List;
@@ -47,7 +49,7 @@ final class PlanCommand {
                         plan.stepsPending(),
                         plan.stepsCompleted(),
                         plan.stepsRolledBack(),
-                        plan.subject());
+                        UsersText.line(requireNonNullElse(plan.reason(), plan.subject())));
             }
             say(table.toString());
         }

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.coordinator.view.PlanView;
+import dev.tidewater.core.model.UsersText;
 import dev.tidewater.core.plan.Plan;
 import java.util.List;
 
@@ -47,7 +48,8 @@ final class PlanText {
         }
         String warnings =
                 plan.warnings().stream().map(text -> "\nWarning: " + text + ".").collect(joining());
-        return (plan.loads().isEmpty() ? heading : heading + "\n" + loads) + warnings;
+        String reason = plan.reason() == null ? "" : "\nWhy: " + UsersText.line(plan.reason()) + ".";
+        return heading + reason + (plan.loads().isEmpty() ? "" : "\n" + loads) + warnings;
     }
 
     static String bar(PlanView plan) {

@@ -31,6 +31,11 @@ final class StatusCommand extends ClusterAction {
                 .formatted(status.binsWithoutStandby(), status.bins()));
         lines.add("Moves: %d pending, %d completed, of which %d missed their agreed time."
                 .formatted(status.movesPending(), status.handoffs(), status.handoffsFellBack()));
+        Optional.ofNullable(status.control().workersWanted())
+                .ifPresent(wanted -> lines.add("Workers wanted: " + wanted + "."));
+        if (!status.control().pins().isEmpty()) {
+            lines.add(PinCommand.inWords(status));
+        }
         status.bridges().forEach(bridge -> lines.add(inWords(bridge)));
         for (WorkerView worker : status.workers()) {
             StatusView.EvictionView evicted = worker.evicted();

@@ -74,7 +74,7 @@ class ArchitectureTest {
             savepoints | view cluster lanes
             resizing   | view runtime cluster membership frontier load lanes losses savepoints context
             context    | runtime cluster retention membership frontier lanes
-            steering   | runtime cluster membership load lanes planning context
+            steering   | runtime cluster membership load lanes planning view context
             losses     | runtime cluster retention membership lanes context frontier.ExchangeBoard frontier.AggregatorLosses
             """)
     void aPartOfTheCoordinatorUsesOnly(String part, String others) {

@@ -113,6 +113,16 @@ public final class Operator {
         return client.call(post("/api/undrain").with("worker", worker), StatusView.class);
     }
 
+    public StatusView pin(int stage, BinSet bins) {
+        return client.call(post("/api/pin").with("stage", stage).with("bins", bins), StatusView.class);
+    }
+
+    /// Releases some of a stage's bins, or all if none is named.
+    public StatusView unpin(int stage, BinSet bins) {
+        Request request = post("/api/unpin").with("stage", stage);
+        return client.call(bins.isEmpty() ? request : request.with("bins", bins), StatusView.class);
+    }
+
     public StatusView autopilot(boolean on) {
         return client.call(post("/api/autopilot").with("on", on), StatusView.class);
     }

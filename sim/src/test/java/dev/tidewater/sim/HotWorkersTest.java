@@ -3,10 +3,14 @@ package dev.tidewater.sim;
 import static dev.tidewater.sim.world.Scheduler.MS;
 import static dev.tidewater.sim.world.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.coordinator.planning.Start;
+import dev.tidewater.core.coordinator.view.ControlView;
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.coordinator.view.StatusView;
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.sim.LoadedScene.Extra;
 import dev.tidewater.sim.LoadedScene.Load;
@@ -144,6 +148,48 @@ class HotWorkersTest {
             assertThat(scene.waitMs(LoadedScene.ANSWERS, 0.99, fromMs + 8_000, fromMs + 19_000))
                     .isLessThan(50);
             assertThatNobodyIsBlamed(scene);
+        }
+    }
+
+    @Test
+    void aKeyThatNeedsMoreThanAThreadIsNamedAsTheLimit() {
+        try (LoadedScene scene = warmScene(Extra.NOTHING, true)) {
+            scene.scheduler.every(SECOND / 520, () -> scene.send("hot"));
+            scene.feed(25, 200);
+
+            assertThat(scene.leader().status().problems())
+                    .anyMatch(text -> text.startsWith("one key is the limit") && text.contains("'hot'"));
+        }
+    }
+
+    /// Bins 0 to 31 are the first lane's. The first half is moved away and back, and a quarter is pinned where it is.
+    @Test
+    void binsThatAnOperatorHasPlacedStayUntilTheyAreReleasedAlsoUnderAnotherLeader() {
+        try (LoadedScene scene = warmScene(Extra.NOTHING, true)) {
+            for (String worker : List.of("w2", "w1")) {
+                var _ = scene.leader().move(0, BinSet.range(0, 16), worker, 0, Start.NOW);
+                scene.feed(4);
+            }
+            var _ = scene.leader().pin(0, BinSet.range(16, 24));
+            scene.feed(1);
+            scene.cluster.leaders().getFirst().kill();
+            scene.feed(20, 50);
+            long plans = scene.leader().plans().size();
+            feed(scene, 5, 3, 1, 1, 1);
+
+            assertThat(scene.leader().status().control().pins())
+                    .containsExactly(new ControlView.PinView("w1", 0, BinSet.range(0, 24)));
+            assertThat(scene.leader().plans().stream().skip(plans))
+                    .isNotEmpty()
+                    .allMatch(plan ->
+                            requireNonNull(plan.reason()).matches("the bins of w1 asked for \\d+% of a thread.*"));
+            assertThat(scene.leader().status().workers().getFirst().bins()).isEqualTo(24);
+            assertThat(scene.leader().status().control().hot()).containsOnlyKeys("w1");
+
+            var _ = scene.leader().unpin(0, BinSet.EMPTY);
+            feed(scene, 5, 3, 1, 1, 1);
+            assertThat(scene.leader().status().workers().getFirst().bins()).isLessThan(24);
+            assertThat(scene.leader().status().control().hot()).isEmpty();
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.tidewater.core.control;
 
+import static java.util.stream.Collectors.toMap;
+
 import dev.tidewater.core.control.Diagnosis.Finding;
 import dev.tidewater.core.plan.Slot;
 import java.util.ArrayList;
@@ -8,8 +10,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,19 +32,42 @@ public final class Controller {
     /// A thread that is unheard for so long is forgotten.
     private static final long MEMORY_MS = 60_000;
 
+    private final long targetMs;
     private final Diagnosis diagnosis;
     private final Relief relief;
+    private final Forecast forecast;
+    private final Demand demand = new Demand();
     private final Demotions demotions = new Demotions();
     private final Map<Slot, Watched> watched = new HashMap<>();
     /// When each worker that has no bins is to be filled.
     private final Map<String, Long> fillsMs = new HashMap<>();
 
     private long choresMs = Watched.NEVER;
+    private List<Limit> limits = List.of();
+    private Map<String, Double> hot = Map.of();
 
     /// @param targetMs the latency that the job's output is to stay within
-    public Controller(long targetMs) {
+    /// @param dayMs after which the load repeats itself
+    public Controller(long targetMs, long dayMs) {
+        this.targetMs = targetMs;
+        Settling settling = new Settling();
         diagnosis = new Diagnosis(targetMs);
-        relief = new Relief(targetMs);
+        relief = new Relief(targetMs, settling);
+        forecast = new Forecast(dayMs, settling);
+    }
+
+    /// How many workers like the present ones would carry the load with room to spare, once that is known.
+    public OptionalInt workersWanted() {
+        return demand.workers(forecast.expectedLoad());
+    }
+
+    public List<Limit> limits() {
+        return limits;
+    }
+
+    /// The load of each hot worker's fullest thread.
+    public Map<String, Double> hot() {
+        return hot;
     }
 
     public void onReport(Slot slot, long writer, Vitals report) {
@@ -89,6 +116,16 @@ public final class Controller {
             choresMs = nowMs;
             reinstate(writers, peers, nowMs, remedies);
             fill(fleet, writers, nowMs, remedies);
+            demand.add(writers, sound, demotions.workers().size());
+            limits = Limits.of(fleet, sound, targetMs);
+            hot = sound.stream()
+                    .filter(writer -> relief.isHot(writer.gauge))
+                    .collect(toMap(
+                            writer -> writer.slot.worker(), writer -> writer.gauge.load(), Math::max, TreeMap::new));
+            // Its plan would be dropped for a copy's.
+            if (forecast.isDue(nowMs) && remedies.isEmpty() && !fleet.isStarved()) {
+                forecast.review(fleet, sound, takers(writers, peers), nowMs).ifPresent(remedies::add);
+            }
             watched.values().removeIf(writer -> nowMs - writer.seenMs > MEMORY_MS);
         }
         return remedies;

@@ -1,8 +1,10 @@
 package dev.tidewater.core.control;
 
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.plan.Slot;
 import java.util.List;
+import java.util.Map;
 
 /// What the [Controller] may ask about the cluster at one moment.
 public interface Fleet {
@@ -27,6 +29,7 @@ public interface Fleet {
     ///
     /// @param work the share of a usual writer's time that it has lately taken
     /// @param isLeaving whether a step is to take it away already
+    /// @param isPinned whether an operator wants it to stay
     /// @param warm the standbys that could take it at once
     /// @param cold those that would have to catch up first
     record OwnedBin(
@@ -35,14 +38,25 @@ public interface Fleet {
             boolean isInExchange,
             double work,
             boolean isLeaving,
+            boolean isPinned,
             List<Slot> warm,
-            List<Slot> cold) {}
+            List<Slot> cold) {
+        OwnedBin withWork(double other) {
+            return new OwnedBin(lane, bin, isInExchange, other, isLeaving, isPinned, warm, cold);
+        }
+    }
 
     /// By worker and thread.
     List<Seat> seats();
 
     /// By lane and bin. It takes time for each, so it is asked only about a writer in trouble.
     List<OwnedBin> binsOf(Slot owner);
+
+    /// Those of them that no step is to take away, for each lane that has some.
+    Map<LaneId, BinSet> keptBy(Slot owner);
+
+    /// For all bins of all lanes, as [OwnedBin#work] but over some seconds.
+    Map<LaneId, float[]> work();
 
     /// Whether bins may leave a writer that is not slow.
     boolean hasAutopilot();

@@ -6,17 +6,14 @@ import dev.tidewater.core.message.Effort;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.plan.Slot;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /// Takes the excess off hot and slow writers. Handing bins to their standbys costs next to nothing, and is done at
 /// once. Copying them takes the store's and the taker's time, so it waits until the need has lasted, and then rests.
@@ -27,9 +24,6 @@ final class Relief {
     private static final int MOST_LOOKS = 16;
 
     private static final long VAIN_MS = 1_000;
-    /// For how long a bin stays where its load has taken it. Load that comes and goes then moves other bins each
-    /// time, until every worker has some of each kind.
-    private static final long SETTLED_MS = 1_800_000;
 
     /// For how long an excess lasts before it is copied, and how long the writer then rests.
     private static final long PATIENCE_MS = 20_000;
@@ -49,21 +43,20 @@ final class Relief {
     /// One that is neither late nor saturated has to be busy for so long.
     private static final long LASTING_MS = 1_100;
 
-    private record Moved(long timeMs, Slot from, LaneId lane, BinSet bins) {}
-
     private record Stuck(Watched writer, Shedding shedding, boolean isUrgent) {}
 
     private final long targetMs;
-    private final Deque<Moved> moves = new ArrayDeque<>();
+    private final Settling settling;
     private long copiedMs = Watched.NEVER;
 
-    Relief(long targetMs) {
+    Relief(long targetMs, Settling settling) {
+        this.settling = settling;
         this.targetMs = targetMs;
     }
 
     /// A writer that is late or saturated has to be busy for less time, and may have a lower load, since it has shown
     /// the harm.
-    private boolean isHot(Gauge gauge) {
+    boolean isHot(Gauge gauge) {
         if (gauge.busyReports() < 3) {
             return false;
         }
@@ -109,7 +102,6 @@ final class Relief {
             }
         }
         if (!due.isEmpty()) {
-            moves.removeIf(moved -> nowMs - moved.timeMs() > SETTLED_MS);
             due.sort(Comparator.comparing((Watched writer) -> writer.verdict == null)
                     .thenComparingDouble(writer -> -writer.gauge.load()));
             relieve(fleet, due.subList(0, Math.min(due.size(), MOST_LOOKS)), takers.get(), nowMs, remedies);
@@ -131,14 +123,13 @@ final class Relief {
             if (leastLoad >= Shedding.ceiling(writer.verdict, load)) {
                 continue;
             }
-            Map<LaneId, BinSet> moved = movedTo(writer);
             Shedding shedding = new Shedding(
                     fleet.binsOf(writer.slot),
                     load,
                     writer.gauge.background(),
                     writer.verdict,
                     loads,
-                    bin -> moved.getOrDefault(bin.lane(), BinSet.EMPTY).contains(bin.bin()));
+                    settling.at(writer.slot, nowMs));
             List<Remedy.Handful> handfuls = shedding.handfuls();
             if (!handfuls.isEmpty()) {
                 writer.dueMs = nowMs + RECONSIDER_MS;
@@ -161,16 +152,9 @@ final class Relief {
         }
     }
 
-    /// Those of other writers. A bin that was to leave this one, and is still there, has had its step rolled back.
-    private Map<LaneId, BinSet> movedTo(Watched writer) {
-        return moves.stream()
-                .filter(moved -> !moved.from().equals(writer.slot))
-                .collect(Collectors.toMap(Moved::lane, Moved::bins, BinSet::union));
-    }
-
     private void note(Watched from, LaneId lane, BinSet bins, long nowMs) {
         if (from.verdict == null) {
-            moves.add(new Moved(nowMs, from.slot, lane, bins));
+            settling.add(from.slot, lane, bins, nowMs);
         }
     }
 
@@ -189,7 +173,7 @@ final class Relief {
         }
         double room = rooms.values().stream().mapToDouble(each -> each).sum();
         double largestRoom = rooms.values().stream().reduce(0.0, Math::max);
-        Map<Slot, Map<LaneId, BinSet>> leaving = new TreeMap<>();
+        Map<Slot, Remedy.Excess> leaving = new TreeMap<>();
         for (Stuck each : rooms.isEmpty() ? List.<Stuck>of() : stuck) {
             Map<LaneId, BinSet> chosen = new TreeMap<>();
             if (isSlow == (each.writer().verdict != null)) {
@@ -197,7 +181,9 @@ final class Relief {
                 each.writer().copiedMs = nowMs;
             }
             if (!chosen.isEmpty()) {
-                leaving.put(each.writer().slot, chosen);
+                leaving.put(
+                        each.writer().slot,
+                        new Remedy.Excess(each.writer().gauge.load(), chosen));
                 chosen.forEach((lane, bins) -> note(each.writer(), lane, bins, nowMs));
             }
         }

@@ -26,7 +26,17 @@ public sealed interface Remedy {
     record Handful(LaneId lane, BinSet bins, Slot to, boolean isWarm) {}
 
     /// Bins are to be copied to some of the takers, since their standbys have no room.
-    record Copy(Map<Slot, Map<LaneId, BinSet>> bins, boolean isSlow, List<Slot> takers) implements Remedy {}
+    record Copy(Map<Slot, Excess> leaving, boolean isSlow, List<Slot> takers) implements Remedy {}
+
+    /// Bins are to go to some of the takers before their owners turn hot.
+    ///
+    /// @param expected the share of a thread that each bin of each lane will ask for
+    record Prepare(Map<Slot, Excess> leaving, List<Slot> takers, Map<LaneId, float[]> expected) implements Remedy {}
+
+    /// The bins that a writer is to give up.
+    ///
+    /// @param load the share of its thread that all its bins ask for
+    record Excess(double load, Map<LaneId, BinSet> bins) {}
 
     /// Workers without bins are to get their share.
     record Fill(List<String> workers) implements Remedy {}

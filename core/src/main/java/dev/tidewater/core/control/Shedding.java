@@ -93,7 +93,7 @@ final class Shedding {
         for (OwnedBin bin : bins) {
             double place = seen.merge(bin.lane(), 1, Integer::sum) / (double) sizes.getOrDefault(bin.lane(), 1);
             int heaviness = Math.clamp(Math.round(Math.log(relief(bin) / meanLoad) / Math.log(3)), -20, 20);
-            if (!bin.isLeaving() && (relief(bin) > 0 || keepsNothing())) {
+            if (!bin.isLeaving() && !(bin.isPinned() && verdict == null) && (relief(bin) > 0 || keepsNothing())) {
                 staying.add(new Ranked(bin, verdict == null && hasMoved.test(bin), -heaviness, place));
             }
         }

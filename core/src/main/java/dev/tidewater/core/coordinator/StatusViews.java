@@ -14,6 +14,7 @@ import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.coordinator.moves.Mover;
 import dev.tidewater.core.coordinator.view.BridgeView;
+import dev.tidewater.core.coordinator.view.ControlView;
 import dev.tidewater.core.coordinator.view.RejectedView;
 import dev.tidewater.core.coordinator.view.SavepointsView;
 import dev.tidewater.core.coordinator.view.StatusView;
@@ -24,10 +25,13 @@ import dev.tidewater.core.message.WorkerMessage.Problem;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.resize.Resizing;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -66,6 +70,7 @@ final class StatusViews {
     /// @param known problems that other parts have found
     StatusView status(
             ExchangeBoard.Notice notice,
+            ControlView control,
             StatusView.UpgradesView upgrades,
             List<StuckView> stuck,
             StatusView.StoreView store,
@@ -115,6 +120,7 @@ final class StatusViews {
                 state.handoffs(),
                 state.fellBack(),
                 state.autopilot(),
+                control,
                 notice.exchanges().stream().map(this::asApplied).toList(),
                 bridges(),
                 upgrades,
@@ -126,7 +132,11 @@ final class StatusViews {
                 problems,
                 notice.suggestions(),
                 savepoints,
-                state.resize());
+                state.resize(),
+                Optional.ofNullable(layout.spec().resizing())
+                        .map(Resizing::takeover)
+                        .map(takeover -> Collections.min(takeover.timesMs().values()))
+                        .orElse(0L));
     }
 
     private String withOwners(ExchangeBoard.Wait wait) {

@@ -8,7 +8,7 @@ public enum StageWait {
     OUTPUT("Kafka to acknowledge its output"),
     MEMORY("changed state to be written to the disk"),
     EARLIER_STAGE("an earlier stage"),
-    OTHER_LANES("its other lanes, since the source declares no partitioner"),
+    OTHER_LANES("its other lanes, since a key's records may be in any of them"),
     BRIDGE("its bridge's time to move on");
 
     private final String text;

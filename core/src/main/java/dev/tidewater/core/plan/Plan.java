@@ -1,19 +1,30 @@
 package dev.tidewater.core.plan;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /// Steps that were planned together, most urgent first.
 ///
 /// @param subject the workers that it empties or fills, in words
+/// @param reason why the leader made it unasked, in words, or else null
 /// @param plannedMs the logical time of every step's handoff, or 0 for as soon as each is ready
 /// @param loads of the workers that it changes
 public record Plan(
-        Kind kind, String subject, long createdMs, long plannedMs, List<Step> steps, List<LoadChange> loads) {
+        Kind kind,
+        String subject,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String reason,
+        long createdMs,
+        long plannedMs,
+        List<Step> steps,
+        List<LoadChange> loads) {
     /// What a plan is for.
     public enum Kind {
         REBALANCE,
         /// Takes the excess off hot workers.
         AUTOPILOT,
+        /// Takes bins off workers that the next hour is expected to make hot.
+        FORECAST,
         /// One day's rebalance of a schedule, which is its subject.
         DAILY,
         /// Empties a worker that an operator has drained.

@@ -129,6 +129,56 @@ class ControllerTest {
         assertThat(first.bins).containsExactly(hot);
         assertThat(fleet.moves).hasSize(ModelFleet.BINS_EACH - 1);
         assertThat(first.isDemoted).isFalse();
+        assertThat(fleet.controller.limits())
+                .singleElement()
+                .matches(limit -> limit instanceof Limit.OneBin one && one.bin() == hot.number);
+    }
+
+    @Test
+    void pinnedBinsStayOnAHotWorkerButLeaveASlowOne() {
+        List<Bin> pinned = first.bins.stream().limit(20).toList();
+        pinned.forEach(bin -> bin.isPinned = true);
+        scale(first, 3);
+        fleet.run(5_000);
+        assertThat(first.bins).containsAll(pinned);
+        assertThat(first.demand()).isLessThan(0.7);
+
+        first.slowdown = 10;
+        first.pauseMs = 45;
+        fleet.run(2_000);
+        assertThat(first.bins).isEmpty();
+    }
+
+    /// Bins and standbys take 2.88 threads each, and together may fill 80% of the threads.
+    @Test
+    void theWorkersWantedRiseWithinAMinuteAndFallAfterTen() {
+        assertThat(fleet.controller.workersWanted()).isEmpty();
+        fleet.run(20_000);
+        assertThat(fleet.controller.workersWanted()).hasValue(8);
+
+        Arrays.fill(fleet.activity, 2);
+        fleet.run(60_000);
+        assertThat(fleet.controller.workersWanted()).hasValue(10);
+
+        Arrays.fill(fleet.activity, 0.5);
+        fleet.run(540_000);
+        assertThat(fleet.controller.workersWanted()).hasValue(10);
+        fleet.run(240_000);
+        assertThat(fleet.controller.workersWanted()).hasValue(4);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, true", "8, false"})
+    void aLaneIsTheLimitIfAllItsOwnersAreBehindAndTheOthersAreNot(int lateWorkers, boolean isLimit) {
+        fleet.hasAutopilot = false;
+        fleet.machines.subList(0, lateWorkers).forEach(machine -> scale(machine, 3));
+        fleet.run(15_000);
+        assertThat(fleet.controller.limits())
+                .hasSize(isLimit ? 1 : 0)
+                .allMatch(limit -> limit instanceof Limit.OneLane(var lane, int owners, double times)
+                        && lane.index() == 0
+                        && owners == 4
+                        && Math.round(times) == 3);
     }
 
     @Test

@@ -9,13 +9,18 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.plan.Slot;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// Workers of one thread as queues, which report to a [Controller] and do what it says. Nothing here uses its rules.
 final class ModelFleet implements Fleet {
@@ -71,6 +76,7 @@ final class ModelFleet implements Fleet {
         Machine owner;
         Machine standby;
         boolean isWarm = true;
+        boolean isPinned;
 
         private double weight;
         private boolean isLeaving;
@@ -115,7 +121,8 @@ final class ModelFleet implements Fleet {
     boolean hasAutopilot = true;
     long nowMs;
 
-    private final Controller controller = new Controller(TARGET_MS);
+    final Controller controller;
+
     private final SplittableRandom random;
     private final Map<Slot, Machine> bySlot = new HashMap<>();
     private final List<Moved> underWay = new ArrayList<>();
@@ -124,6 +131,11 @@ final class ModelFleet implements Fleet {
     /// Each worker has the same load at first, of uneven bins, and about half of it from one zone. Three others in
     /// its lane stand by for it.
     ModelFleet(int workers, int workersPerLane, double load, long seed) {
+        this(workers, workersPerLane, load, seed, 86_400_000);
+    }
+
+    ModelFleet(int workers, int workersPerLane, double load, long seed, long dayMs) {
+        controller = new Controller(TARGET_MS, dayMs);
         random = new SplittableRandom(seed);
         binsPerLane = workersPerLane * BINS_EACH;
         Arrays.fill(activity, 1);
@@ -200,11 +212,39 @@ final class ModelFleet implements Fleet {
                         .forEach(some -> binsIn(some.lane(), some.bins())
                                 .forEach(bin -> start(bin, at(some.to()), !hand.isSlow())));
             case Remedy.Copy copy ->
-                copy.bins().values().stream()
-                        .flatMap(lanes -> lanes.entrySet().stream())
-                        .flatMap(lane -> binsIn(lane.getKey(), lane.getValue()).stream())
-                        .forEach(bin -> start(bin, emptiest(copy.takers()), !copy.isSlow()));
+                binsIn(copy.leaving()).forEach(bin -> start(bin, emptiest(copy.takers()), !copy.isSlow()));
+            case Remedy.Prepare prepare -> prepare(prepare);
         }
+    }
+
+    /// Each bin goes to the taker that is expected to have least.
+    private void prepare(Remedy.Prepare prepare) {
+        ToDoubleFunction<Bin> expected =
+                bin -> requireNonNull(prepare.expected().get(laneOf(bin)))[numberOf(bin)];
+        Map<Slot, Double> loads = new TreeMap<>();
+        prepare.takers()
+                .forEach(slot -> loads.put(
+                        slot, at(slot).bins.stream().mapToDouble(expected).sum()));
+        binsIn(prepare.leaving()).forEach(bin -> {
+            Slot to = Collections.min(loads.entrySet(), Map.Entry.comparingByValue())
+                    .getKey();
+            loads.merge(to, expected.applyAsDouble(bin), Double::sum);
+            start(bin, at(to), true);
+        });
+    }
+
+    private Stream<Bin> binsIn(Map<Slot, Remedy.Excess> leaving) {
+        return leaving.values().stream()
+                .flatMap(excess -> excess.bins().entrySet().stream())
+                .flatMap(lane -> binsIn(lane.getKey(), lane.getValue()).stream());
+    }
+
+    private LaneId laneOf(Bin bin) {
+        return new LaneId(0, bin.number / binsPerLane);
+    }
+
+    private int numberOf(Bin bin) {
+        return bin.number % binsPerLane;
     }
 
     private Machine emptiest(List<Slot> slots) {
@@ -274,14 +314,31 @@ final class ModelFleet implements Fleet {
     public List<OwnedBin> binsOf(Slot owner) {
         return at(owner).bins.stream()
                 .map(bin -> new OwnedBin(
-                        new LaneId(0, bin.number / binsPerLane),
-                        bin.number % binsPerLane,
+                        laneOf(bin),
+                        numberOf(bin),
                         false,
                         bin.load(),
                         bin.isLeaving,
+                        bin.isPinned,
                         bin.isWarm ? List.of(bin.standby.slot) : List.of(),
                         bin.isWarm ? List.of() : List.of(bin.standby.slot)))
                 .toList();
+    }
+
+    @Override
+    public Map<LaneId, BinSet> keptBy(Slot owner) {
+        return at(owner).bins.stream()
+                .filter(bin -> !bin.isLeaving)
+                .collect(Collectors.toMap(this::laneOf, bin -> BinSet.of(numberOf(bin)), BinSet::union));
+    }
+
+    @Override
+    public Map<LaneId, float[]> work() {
+        Map<LaneId, float[]> work = new TreeMap<>();
+        for (Bin bin : bins) {
+            work.computeIfAbsent(laneOf(bin), _ -> new float[binsPerLane])[numberOf(bin)] = (float) bin.load();
+        }
+        return work;
     }
 
     @Override

@@ -122,6 +122,39 @@ class SimulatedDayTest {
         endings.computeIfAbsent(second, _ -> new ArrayList<>()).add(ending);
     }
 
+    /// A day is 48 minutes here. At each of four times, three whole lanes get three times their load for an hour. Their
+    /// standbys are as hot as their owners, so the excess has to be copied.
+    @Test
+    void rushHoursThatWereLateOnTheFirstDayAreOnTimeOnTheSecond() {
+        int hourSeconds = 120;
+        ModelFleet learning = new ModelFleet(WORKERS, 16, 0.42, SEED, 24_000L * hourSeconds);
+        int[] lateSeconds = new int[2];
+        for (int hour = 0; hour < 48; hour++) {
+            // Moves of the first day would do for the second too.
+            learning.hasAutopilot = hour >= 24;
+            int firstLane = hour % 6 == 3 ? hour % 24 : -3;
+            List<Bin> rushing = learning.bins.stream()
+                    .filter(bin -> Math.floorDiv(bin.number / (16 * ModelFleet.BINS_EACH) - firstLane, 3) == 0)
+                    .toList();
+            rushing.forEach(bin -> bin.scale(3));
+            for (int second = 0; second < hourSeconds; second++) {
+                learning.run(1_000);
+                lateSeconds[hour / 24] += (int) learning.machines.stream()
+                        .filter(machine -> machine.behindMs > ModelFleet.TARGET_MS)
+                        .count();
+            }
+            rushing.forEach(bin -> bin.scale(1 / 3.0));
+        }
+
+        assertThat(lateSeconds[0]).isGreaterThan(10_000);
+        assertThat(lateSeconds[1]).isZero();
+        assertThat(learning.remedies).isNotEmpty().allMatch(Remedy.Prepare.class::isInstance);
+        assertThat(learning.moves)
+                .as("no bin goes back")
+                .extracting(move -> List.of(move.bin(), Set.of(move.from(), move.to())))
+                .doesNotHaveDuplicates();
+    }
+
     @ParameterizedTest
     @ValueSource(doubles = {0.03, 0.5, 0.75, 0.85, 1.2})
     void nothingMovesUnderEvenLoad(double load) {

@@ -103,6 +103,8 @@ final class Endpoints {
                 post("/api/schedule/remove", onSchedule(Schedules::remove), "at", "zone"),
                 post("/api/rebalance", this::rebalance, "dryRun", "save", "startAtMs"),
                 post("/api/move", this::move, "stage", "bins", "worker", "plannedMs", "dryRun", "save", "startAtMs"),
+                post("/api/pin", this::pin, "stage", "bins"),
+                post("/api/unpin", this::unpin, "stage", "bins"),
                 post("/api/drain", this::drain, "worker", "dryRun"),
                 post("/api/undrain", this::undrain, "worker"),
                 get("/api/versions", _ -> versions.get().list(upgrades().versions())),
@@ -284,6 +286,18 @@ final class Endpoints {
 
     private static List<String> stuckIds(Request request) {
         return request.need("ids", text -> List.of(text.split(",", -1)));
+    }
+
+    private Object pin(Request request) {
+        int stage = stage(request);
+        BinSet bins = request.need("bins", Values::bins);
+        return loop.command(leader -> leader.pin(stage, bins));
+    }
+
+    private Object unpin(Request request) {
+        int stage = stage(request);
+        BinSet bins = request.find("bins", Values::bins).orElse(BinSet.EMPTY);
+        return loop.command(leader -> leader.unpin(stage, bins));
     }
 
     private Object autopilot(Request request) {

@@ -129,6 +129,10 @@ final class Metrics {
         stuck(status.stuck());
         savepoints(status.savepoints());
         one("autopilot", "Whether autopilot is on.", bit(status.autopilot()));
+        Integer wanted = status.control().workersWanted();
+        if (wanted != null) {
+            one("workers_wanted", "Workers that the last ten minutes and the next hour need.", wanted);
+        }
         problems(status.problems().size());
         StatusView.StoreView store = status.store();
         if (store != null) {

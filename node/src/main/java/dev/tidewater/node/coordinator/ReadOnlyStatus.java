@@ -29,6 +29,7 @@ final class ReadOnlyStatus {
                 whole.handoffs(),
                 whole.handoffsFellBack(),
                 whole.autopilot(),
+                whole.control(),
                 whole.exchanges(),
                 whole.bridges(),
                 whole.upgrades(),
@@ -46,7 +47,8 @@ final class ReadOnlyStatus {
                         savepoints.stoppedMs(),
                         savepoints.binsToCut(),
                         savepoints.binsToCopy()),
-                null);
+                null,
+                whole.resizedMs());
     }
 
     private static StuckView of(StuckView whole) {

@@ -2,6 +2,7 @@ package dev.tidewater.node.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.coordinator.view.ControlView;
 import dev.tidewater.core.coordinator.view.CountsView;
 import dev.tidewater.core.coordinator.view.RejectedView;
 import dev.tidewater.core.coordinator.view.SavepointsView;
@@ -106,6 +107,7 @@ class MetricsTest {
                 0,
                 0,
                 false,
+                ControlView.UNKNOWN,
                 List.of(),
                 List.of(),
                 upgrades,
@@ -116,6 +118,7 @@ class MetricsTest {
                 stuck.stream().map(StuckView::problem).toList(),
                 List.of(),
                 SavepointsView.NONE,
-                null);
+                null,
+                0);
     }
 }

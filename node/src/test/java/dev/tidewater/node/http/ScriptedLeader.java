@@ -2,6 +2,7 @@ package dev.tidewater.node.http;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.tidewater.core.coordinator.view.BridgeView;
+import dev.tidewater.core.coordinator.view.ControlView;
 import dev.tidewater.core.coordinator.view.CountsView;
 import dev.tidewater.core.coordinator.view.KeyView;
 import dev.tidewater.core.coordinator.view.LatencySample;
@@ -48,6 +49,8 @@ final class ScriptedLeader {
 
     volatile long startAtMs;
     volatile int rolledBack;
+    volatile long resizedMs;
+    volatile long createdMs = NOW_MS;
     volatile boolean hasProblem = true;
     volatile boolean running = true;
     volatile double eventsPerSecond = 2e6;
@@ -120,6 +123,10 @@ final class ScriptedLeader {
                 12,
                 1,
                 autopilot,
+                new ControlView(
+                        workers + 2,
+                        hasFaults ? Map.of("worker-197", 1.2) : Map.of(),
+                        List.of(new ControlView.PinView("worker-0", 0, BinSet.range(0, 8)))),
                 List.of(new StatusView.ExchangeView(1, usersText, NOW_MS - 5_000)),
                 List.of(new BridgeView(usersText, NOW_MS - 5_000, 3, 60_000)),
                 new StatusView.UpgradesView(List.of(), 0, 0),
@@ -133,7 +140,8 @@ final class ScriptedLeader {
                 hasProblem ? List.of("worker-2, lane 0: " + usersText) : List.of(),
                 List.of(),
                 savepoints,
-                null);
+                null,
+                resizedMs);
     }
 
     private WorkerView worker(int number, double busy) {
@@ -228,8 +236,9 @@ final class ScriptedLeader {
                 "p1-4",
                 drained.isEmpty() ? Plan.Kind.REBALANCE : Plan.Kind.DRAIN,
                 drained,
+                id == 7 ? null : usersText,
                 state,
-                NOW_MS,
+                createdMs,
                 startAtMs,
                 0,
                 STEPS,

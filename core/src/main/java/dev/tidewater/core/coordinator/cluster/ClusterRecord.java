@@ -9,6 +9,7 @@ import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.resize.ResizeRun;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// A record of the cluster's ledger.
@@ -38,6 +39,8 @@ public sealed interface ClusterRecord {
                 case Upgraded(JobVersion version) -> Formats.of(version.rules());
                 case LossesAccepted _ -> Formats.FOURTH;
                 case Demoted _, StoreHeld _, SavepointsChanged _, ResizeChanged _ -> Formats.FIFTH;
+                case Pinned _ -> Formats.SEVENTH;
+                case Planned planned when planned.plan().kind() == Plan.Kind.FORECAST -> Formats.SEVENTH;
                 default -> Formats.FIRST;
             };
         }
@@ -62,6 +65,8 @@ public sealed interface ClusterRecord {
     record Demoted(String worker, @Nullable String reason) implements Decision {}
 
     record AutopilotSwitched(boolean on) implements Decision {}
+
+    record Pinned(List<Pins.Pin> pins) implements Decision {}
 
     /// Adds a daily rebalance.
     ///

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.plan.Plan;
@@ -38,6 +39,10 @@ public final class ClusterState {
             Map<String, String> demoted,
 
             boolean autopilot,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
+            List<Pins.Pin> pins,
+
             List<StoredPlan> plans,
             long lastPlan,
             long handoffs,
@@ -64,6 +69,7 @@ public final class ClusterState {
     /// See `journal/controller.md`.
     private boolean autopilot;
 
+    private Pins pins = new Pins(List.of());
     private SavepointBook savepoints;
     private @Nullable ResizeRun resize;
     private long lastPlan;
@@ -100,6 +106,7 @@ public final class ClusterState {
             case ClusterRecord.Drained undrained -> drained.remove(undrained.worker());
             case ClusterRecord.Demoted(String worker, String reason) -> demoted.compute(worker, (_, _) -> reason);
             case ClusterRecord.AutopilotSwitched(boolean on) -> autopilot = on;
+            case ClusterRecord.Pinned(List<Pins.Pin> some) -> some.forEach(pins::put);
             case ClusterRecord.Scheduled(String schedule, long fromMs) -> schedules.putIfAbsent(schedule, fromMs);
             case ClusterRecord.Unscheduled(String schedule) -> schedules.remove(schedule);
             case ClusterRecord.FormatRaised(int raised) -> format = Math.max(format, raised);
@@ -132,6 +139,12 @@ public final class ClusterState {
             return;
         }
         handoffs += ended.outcome().state() == Step.State.COMPLETED ? 1 : 0;
+        if (plan.plan().kind() == Plan.Kind.MOVE
+                && ended.outcome().state() == Step.State.COMPLETED
+                && format >= Formats.SEVENTH) {
+            Step step = plan.plan().steps().get(ended.step());
+            pins.put(new Pins.Pin(step.lane(), step.bins(), step.to().worker()));
+        }
         fellBack += ended.outcome().fellBack() ? 1 : 0;
         if (plan.pendingSteps() == 0 && plan.state() != Plan.State.CANCELLED) {
             plans.put(plan.id(), plan.with(Plan.State.FINISHED, plan.startAtMs()));
@@ -172,6 +185,10 @@ public final class ClusterState {
 
     public boolean autopilot() {
         return autopilot;
+    }
+
+    public Pins pins() {
+        return pins;
     }
 
     /// For each daily rebalance, the time up to which its turns have been planned.
@@ -245,6 +262,7 @@ public final class ClusterState {
                 List.copyOf(drained),
                 new TreeMap<>(demoted),
                 autopilot,
+                pins.all(),
                 List.copyOf(plans.values()),
                 lastPlan,
                 handoffs,
@@ -265,6 +283,7 @@ public final class ClusterState {
         demoted.clear();
         demoted.putAll(requireNonNullElse(snapshot.demoted(), Map.of()));
         autopilot = snapshot.autopilot();
+        pins = new Pins(requireNonNullElse(snapshot.pins(), List.of()));
         plans.clear();
         snapshot.plans().forEach(plan -> plans.put(plan.id(), plan));
         lastPlan = snapshot.lastPlan();

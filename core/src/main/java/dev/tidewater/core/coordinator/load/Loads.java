@@ -49,6 +49,11 @@ public final class Loads {
             return work.length;
         }
 
+        /// The same with other loads, which are shares of a thread.
+        public Figures expecting(Map<LaneId, float[]> loads) {
+            return new Figures(lane, requireNonNull(loads.get(lane)), bytes, 1e6);
+        }
+
         public BinLoad of(int bin, int host, BinLoad.Freedom freedom, List<Integer> standbys) {
             return new BinLoad(lane, bin, host, work[bin] * eventMicros / 1e6, bytes[bin], freedom, standbys);
         }
@@ -239,6 +244,19 @@ public final class Loads {
     /// The share of a usual writer's time that a bin has lately taken.
     public double recentBusy(LaneId lane, int bin) {
         return bins(lane).recentWork[bin] * eventMicros[lane.stage()] / 1e6;
+    }
+
+    /// The same for all bins, and over some seconds.
+    public Map<LaneId, float[]> busy() {
+        Map<LaneId, float[]> busy = new TreeMap<>();
+        lanes.forEach((lane, bins) -> {
+            float[] shares = bins.work.clone();
+            for (int bin = 0; bin < shares.length; bin++) {
+                shares[bin] *= (float) (eventMicros[lane.stage()] / 1e6);
+            }
+            busy.put(lane, shares);
+        });
+        return busy;
     }
 
     public long bytes(LaneId lane, BinSet which) {

@@ -501,7 +501,7 @@ public final class Move {
     /// Whether it only evens out load.
     private boolean isOptional() {
         return switch (plan.kind()) {
-            case REBALANCE, AUTOPILOT, DAILY -> true;
+            case REBALANCE, AUTOPILOT, FORECAST, DAILY -> true;
             case DRAIN, LEAVE, RELIEF, MOVE -> false;
         };
     }

@@ -119,6 +119,7 @@ public final class AutoPlanner {
         plans.start(
                 kind,
                 worker,
+                worker + (kind == Plan.Kind.DRAIN ? " is drained, and still had bins" : " is stopping"),
                 () -> survey.take(takers, Survey.Evacuees.allOn(worker), true),
                 picture -> lend(picture, lent));
         return true;
@@ -181,6 +182,7 @@ public final class AutoPlanner {
                 plans.start(
                         Plan.Kind.RELIEF,
                         member.worker(),
+                        "these bins made no progress on " + member.worker(),
                         () -> survey.take(takers, those, true),
                         picture -> picture.planner().evacuate());
                 return true;
@@ -240,6 +242,7 @@ public final class AutoPlanner {
             plans.start(
                     Plan.Kind.REBALANCE,
                     Plans.subject(List.copyOf(workers)),
+                    Plans.subject(List.copyOf(workers)) + " came back, with these bins still on disk",
                     () -> survey.take(survey.takers(""), Survey.Evacuees.NONE, true),
                     picture -> picture.planner().sendTo(homes));
         }

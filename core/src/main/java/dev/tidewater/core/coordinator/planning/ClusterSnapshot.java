@@ -2,6 +2,7 @@ package dev.tidewater.core.coordinator.planning;
 
 import dev.tidewater.core.coordinator.load.Loads;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.plan.BinLoad;
 import dev.tidewater.core.plan.BinLoad.Freedom;
 import dev.tidewater.core.plan.Host;
@@ -11,7 +12,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -21,10 +24,13 @@ import java.util.stream.Stream;
 record ClusterSnapshot(List<Host> hosts, List<Double> overloads, List<ClusterSnapshot.OfLane> lanes) {
     private static final double SLOWEST = 0.01;
 
-    /// A host's bins in a lane, and those of them that must move.
-    record Owned(int host, BinSet bins, BinSet leaving) {
+    /// A host's bins in a lane, those of them that must move, and those that otherwise stay.
+    record Owned(int host, BinSet bins, BinSet leaving, BinSet pinned) {
         Freedom freedom(int bin) {
-            return leaving.contains(bin) ? Freedom.MUST_MOVE : Freedom.FREE;
+            if (leaving.contains(bin)) {
+                return Freedom.MUST_MOVE;
+            }
+            return pinned.contains(bin) ? Freedom.FIXED : Freedom.FREE;
         }
     }
 
@@ -35,6 +41,26 @@ record ClusterSnapshot(List<Host> hosts, List<Double> overloads, List<ClusterSna
     record Promised(BinSet bins, Slot from, int to) {}
 
     record OfLane(Loads.Figures figures, List<Owned> owned, List<Standby> standbys, List<Promised> promised) {}
+
+    ClusterSnapshot unpinned() {
+        return with(lane -> new OfLane(
+                lane.figures(),
+                lane.owned().stream()
+                        .map(owned -> new Owned(owned.host(), owned.bins(), owned.leaving(), BinSet.EMPTY))
+                        .toList(),
+                lane.standbys(),
+                lane.promised()));
+    }
+
+    /// The same with other loads, which are shares of a thread.
+    ClusterSnapshot expecting(Map<LaneId, float[]> loads) {
+        return with(
+                lane -> new OfLane(lane.figures().expecting(loads), lane.owned(), lane.standbys(), lane.promised()));
+    }
+
+    private ClusterSnapshot with(UnaryOperator<OfLane> change) {
+        return new ClusterSnapshot(hosts, overloads, lanes.stream().map(change).toList());
+    }
 
     /// Takes time for every bin.
     Planner planner() {

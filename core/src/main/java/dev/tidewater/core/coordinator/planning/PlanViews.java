@@ -61,6 +61,7 @@ public final class PlanViews {
                 preview,
                 plan.kind(),
                 plan.subject(),
+                plan.reason(),
                 stored.state(),
                 plan.createdMs(),
                 stored.startAtMs(),

@@ -11,6 +11,7 @@ import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.plan.Plan;
@@ -67,6 +68,10 @@ public final class Plans {
         this.lastId = ledger.state().lastPlan();
     }
 
+    public Pinning pinning() {
+        return new Pinning(ledger, roster);
+    }
+
     public Schedules schedules() {
         return schedules;
     }
@@ -74,33 +79,34 @@ public final class Plans {
     public CompletableFuture<PlanView> rebalance(Start start) {
         return planningQueue.add(
                 () -> survey.take(takers(""), Survey.Evacuees.NONE, true),
-                picture -> picture.planner().rebalance(),
+                picture -> picture.unpinned().planner().rebalance(),
                 result -> submit(plan(Plan.Kind.REBALANCE, "", Tenure.AT_ONCE, result), start));
     }
 
     public CompletableFuture<PlanView> move(int stageIndex, BinSet bins, String worker, long plannedMs, Start start) {
-        Stage stage = stage(layout, stageIndex);
-        int count = stage.lanes() * stage.binsPerLane();
-        if (bins.isEmpty() || bins.end() > count) {
-            throw invalid("name some of stage %d's bins, which are 0-%d".formatted(stageIndex, count - 1));
-        }
+        Stage stage = stage(layout, stageIndex, bins);
         if (plannedMs != Tenure.AT_ONCE && plannedMs <= Math.max(clock.wallMs(), start.atMs())) {
             throw invalid("the time %s is not after the move's start; give a later one, in ms since 1970"
                     .formatted(Instant.ofEpochMilli(plannedMs)));
         }
         checkKnown(worker);
-        Survey.Evacuees named = (owner, lane) -> lane.id().stage() != stageIndex
-                        || owner.worker().equals(worker)
-                ? BinSet.EMPTY
-                : BinSet.of(owner.holding(lane.id()).newest().stream()
-                        .filter(bin -> bins.contains(stage.binNumber(lane.id().index(), bin))));
+        Survey.Evacuees named = (owner, lane) ->
+                lane.id().stage() != stageIndex || owner.worker().equals(worker)
+                        ? BinSet.EMPTY
+                        : Pinning.among(owner.holding(lane.id()).newest(), stage, lane.id(), bins);
         return planningQueue.add(
                 () -> {
                     checkStaying(stage, bins, worker, Math.max(plannedMs, start.atMs()));
                     return survey.take(takersOn(worker), named, false);
                 },
                 picture -> picture.planner().moveTo(picture.takersOn(worker)),
-                result -> submit(plan(Plan.Kind.MOVE, worker, plannedMs, checkRoom(result)), start));
+                result -> {
+                    Plan plan = plan(Plan.Kind.MOVE, worker, plannedMs, checkRoom(result));
+                    if (start.state() == Plan.State.RUNNING) {
+                        pinning().pinStaying(stage, bins, worker);
+                    }
+                    return submit(plan, start);
+                });
     }
 
     /// Bins that the worker has now get no step, so no other plan may take them away before this one's time.
@@ -155,6 +161,16 @@ public final class Plans {
                     .formatted(result.homelessBins()));
         }
         return result;
+    }
+
+    /// Also checks that the bins are some of that stage's.
+    static Stage stage(Layout layout, int index, BinSet bins) {
+        Stage stage = stage(layout, index);
+        int count = stage.lanes() * stage.binsPerLane();
+        if (bins.isEmpty() || bins.end() > count) {
+            throw invalid("name some of stage %d's bins, which are 0-%d".formatted(index, count - 1));
+        }
+        return stage;
     }
 
     public static Stage stage(Layout layout, int index) {
@@ -286,14 +302,16 @@ public final class Plans {
     void start(
             Plan.Kind kind,
             String subject,
+            String reason,
             Supplier<ClusterSnapshot> surveyed,
             Function<ClusterSnapshot, Planner.Result> planning) {
-        planningQueue.start(surveyed, planning, result -> start(kind, subject, result));
+        planningQueue.start(surveyed, planning, result -> start(kind, subject, reason, result));
     }
 
-    void start(Plan.Kind kind, String subject, Planner.Result result) {
+    void start(Plan.Kind kind, String subject, String reason, Planner.Result result) {
         if (!result.steps().isEmpty() && isStillWanted(kind, subject)) {
-            ledger.decide(planned(plan(kind, subject, Tenure.AT_ONCE, result), Start.NOW));
+            Plan plan = new Plan(kind, subject, reason, clock.wallMs(), Tenure.AT_ONCE, result.steps(), result.loads());
+            ledger.decide(planned(plan, Start.NOW));
         }
     }
 
@@ -302,6 +320,7 @@ public final class Plans {
         start(
                 Plan.Kind.REBALANCE,
                 subject(workers),
+                subject(workers) + " had under half of a fair share",
                 () -> survey.take(survey.takers(""), Survey.Evacuees.NONE, true),
                 picture -> picture.planner()
                         .refill(workers.stream()
@@ -341,6 +360,7 @@ public final class Plans {
         return switch (kind) {
             case DRAIN -> roster.drained().contains(subject);
             case AUTOPILOT -> hasAutopilot();
+            case FORECAST -> hasAutopilot() && ledger.state().format() >= Formats.SEVENTH;
             case REBALANCE, DAILY, LEAVE, RELIEF, MOVE -> true;
         };
     }
@@ -350,7 +370,7 @@ public final class Plans {
     }
 
     private Plan plan(Plan.Kind kind, String subject, long plannedMs, Planner.Result result) {
-        return new Plan(kind, subject, clock.wallMs(), plannedMs, result.steps(), result.loads());
+        return new Plan(kind, subject, null, clock.wallMs(), plannedMs, result.steps(), result.loads());
     }
 
     private CompletableFuture<PlanView> submit(Plan plan, Start start) {

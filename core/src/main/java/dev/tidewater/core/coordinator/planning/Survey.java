@@ -116,7 +116,11 @@ public final class Survey {
                 Integer host = hostOf.get(holder.slot());
                 if (host != null && !holder.isDoomed()) {
                     LaneShare share = holder.holding(lane.id());
-                    owned.add(new ClusterSnapshot.Owned(host, share.newest(), evacuees.of(holder, lane)));
+                    owned.add(new ClusterSnapshot.Owned(
+                            host,
+                            share.newest(),
+                            evacuees.of(holder, lane),
+                            state.pins().on(holder.worker(), lane.id())));
                     standbys.add(new ClusterSnapshot.Standby(
                             host,
                             share.followed()

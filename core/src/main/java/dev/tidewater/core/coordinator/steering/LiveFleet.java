@@ -3,6 +3,7 @@ package dev.tidewater.core.coordinator.steering;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.control.Fleet;
+import dev.tidewater.core.coordinator.cluster.Pins;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.load.Loads;
 import dev.tidewater.core.coordinator.membership.LaneShare;
@@ -20,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -35,6 +37,7 @@ record LiveFleet(
         ColdCode coldCode,
         Set<Member> takers,
         List<Step> promised,
+        Pins pins,
         boolean hasAutopilot)
         implements Fleet {
     @Override
@@ -57,12 +60,11 @@ record LiveFleet(
     @Override
     public List<OwnedBin> binsOf(Slot slot) {
         Member owner = requireNonNull(roster.find(slot));
+        Map<LaneId, BinSet> kept = keptBy(slot);
         List<OwnedBin> bins = new ArrayList<>();
         owner.holdings().forEach((lane, share) -> {
-            BinSet staying = promised.stream()
-                    .filter(step -> step.from().equals(slot) && step.lane().equals(lane))
-                    .map(Step::bins)
-                    .reduce(share.newest(), BinSet::minus);
+            BinSet staying = kept.getOrDefault(lane, BinSet.EMPTY);
+            BinSet pinned = pins.on(slot.worker(), lane);
             Map<Slot, BinSet> warm = new LinkedHashMap<>();
             Map<Slot, BinSet> cold = new LinkedHashMap<>();
             for (Member other : lanes.apply(lane).holders()) {
@@ -79,10 +81,27 @@ record LiveFleet(
                             layout.stage(lane.stage()).kind() == Stage.Kind.EXCHANGE,
                             loads.recentBusy(lane, bin),
                             !staying.contains(bin),
+                            pinned.contains(bin),
                             having(warm, bin),
                             having(cold, bin))));
         });
         return bins;
+    }
+
+    @Override
+    public Map<LaneId, BinSet> keptBy(Slot slot) {
+        Map<LaneId, BinSet> kept = new TreeMap<>();
+        requireNonNull(roster.find(slot)).holdings().forEach((lane, share) -> kept.put(lane, share.newest()));
+        promised.stream()
+                .filter(step -> step.from().equals(slot))
+                .forEach(step -> kept.computeIfPresent(step.lane(), (_, bins) -> bins.minus(step.bins())));
+        kept.values().removeIf(BinSet::isEmpty);
+        return kept;
+    }
+
+    @Override
+    public Map<LaneId, float[]> work() {
+        return loads.busy();
     }
 
     private static List<Slot> having(Map<Slot, BinSet> followers, int bin) {

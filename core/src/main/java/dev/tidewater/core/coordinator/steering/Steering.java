@@ -11,13 +11,20 @@ import dev.tidewater.core.coordinator.load.Loads;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.coordinator.planning.AutoPlanner;
+import dev.tidewater.core.coordinator.planning.Pinning;
 import dev.tidewater.core.coordinator.planning.RemedyPlanner;
+import dev.tidewater.core.coordinator.view.ControlView;
+import dev.tidewater.core.coordinator.view.TopView;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +46,7 @@ public final class Steering {
     private final AutoPlanner autoPlanner;
     private final Clock clock;
     private final ColdCode coldCode;
+    private final int leastWorkers;
     private long reviewedMs = Long.MIN_VALUE / 2;
     /// Whether a writer has reported early since then.
     private boolean isAlarmed;
@@ -57,7 +65,9 @@ public final class Steering {
         this.autoPlanner = autoPlanner;
         this.clock = context.clock();
         this.coldCode = new ColdCode(roster, clock);
-        this.controller = new Controller(context.settings().latencyTargetMs());
+        this.controller = new Controller(
+                context.settings().latencyTargetMs(), Duration.ofDays(1).toMillis());
+        this.leastWorkers = context.settings().standbys() + 1;
         roster.demoted().putAll(ledger.state().demoted());
         roster.demoted().keySet().forEach(worker -> controller.onDemoted(worker, clock.nowMs()));
     }
@@ -113,6 +123,7 @@ public final class Steering {
                 coldCode,
                 Set.copyOf(planner.takers()),
                 planner.promised(),
+                ledger.state().pins(),
                 planner.hasAutopilot());
         List<Remedy.Hand> hands = new ArrayList<>();
         for (Remedy remedy : controller.review(fleet, clock.nowMs())) {
@@ -124,12 +135,25 @@ public final class Steering {
                 }
                 case Remedy.Hand hand -> hands.add(hand);
                 case Remedy.Copy copy -> planner.copy(copy);
+                case Remedy.Prepare prepare -> planner.prepare(prepare);
                 case Remedy.Fill fill -> planner.fill(fill);
             }
         }
         hands.forEach(Steering::log);
         planner.hand(hands);
         return true;
+    }
+
+    public ControlView view() {
+        OptionalInt wanted = controller.workersWanted();
+        return new ControlView(
+                wanted.isPresent() ? Math.max(leastWorkers, wanted.getAsInt()) : null,
+                controller.hot(),
+                new Pinning(ledger, roster).views());
+    }
+
+    public Stream<String> problems(Supplier<TopView> top) {
+        return controller.limits().stream().map(limit -> LimitText.of(limit, ledger.layout(), top));
     }
 
     private static void log(Remedy.Hand hand) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param id 0 for a plan that was not stored: a dry run, or one with nothing to move
 /// @param preview of a dry run, the id by which that very plan can be applied; otherwise null
+/// @param reason why the leader made it unasked, or else null
 /// @param startAtMs the wall-clock time before which no bin is handed over, or 0
 /// @param plannedMs the logical time of its handoffs, or 0 for as soon as each is ready
 /// @param copyBytes of those `bytes`, the ones that their destinations did not have when it was made
@@ -21,6 +22,7 @@ public record PlanView(
         @Nullable String preview,
         Plan.Kind kind,
         String subject,
+        @Nullable String reason,
         Plan.State state,
         long createdMs,
         long startAtMs,

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /// @param problems in words for an operator
 /// @param suggestions what an operator could improve, although nothing is wrong
 /// @param resize the last one that was asked of the present layout, if any
+/// @param resizedMs when the present layout took over from another, or 0
 public record StatusView(
         String job,
         String leader,
@@ -39,6 +40,7 @@ public record StatusView(
         long handoffs,
         long handoffsFellBack,
         boolean autopilot,
+        ControlView control,
         List<ExchangeView> exchanges,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<BridgeView> bridges,
         UpgradesView upgrades,
@@ -49,9 +51,11 @@ public record StatusView(
         List<String> problems,
         List<String> suggestions,
         SavepointsView savepoints,
-        @Nullable ResizeRun resize) {
-    /// Releases before 0.5.0 list no stuck inputs, suggestions or savepoints.
+        @Nullable ResizeRun resize,
+        long resizedMs) {
+    /// Releases before 0.5.0 list no stuck inputs, suggestions or savepoints, and those before 0.7.0 no control.
     public StatusView {
+        control = Objects.requireNonNullElse(control, ControlView.UNKNOWN);
         stuck = Objects.requireNonNullElse(stuck, List.of());
         suggestions = Objects.requireNonNullElse(suggestions, List.of());
         savepoints = Objects.requireNonNullElse(savepoints, SavepointsView.NONE);
@@ -81,6 +85,7 @@ public record StatusView(
                 handoffs,
                 handoffsFellBack,
                 autopilot,
+                control,
                 exchanges,
                 bridges,
                 upgrades,
@@ -91,7 +96,8 @@ public record StatusView(
                 Stream.concat(more.stream(), problems.stream()).toList(),
                 suggestions,
                 savepoints,
-                resize);
+                resize,
+                resizedMs);
     }
 
     /// One worker, over all its threads. A drain is done when `bins` is 0 while the job is `running`.
