@@ -26,6 +26,7 @@ public final class Dashboard {
             "commands",
             "dom",
             "format",
+            "glance",
             "health",
             "overview",
             "chart",

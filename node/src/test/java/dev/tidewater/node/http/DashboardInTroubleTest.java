@@ -101,9 +101,7 @@ class DashboardInTroubleTest {
 
     @Test
     void countsSayThatTheyBeginAtTheResize() {
-        ResizeRun run = ResizeRun.of(1, new Sizes(4, 256, 4, 256), ResizeRun.State.DONE, 0);
-        try (var _ = serve(
-                address, replacing("\"job\":", "\"resize\":" + Reply.json(run).body() + ",\"job\":"))) {
+        try (var _ = serve(address, replacing("\"resizedMs\":0", "\"resizedMs\":1"))) {
             open();
             assertThat(browser.text("#totals")).contains("Rejected since the resize");
         }

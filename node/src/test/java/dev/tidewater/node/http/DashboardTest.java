@@ -251,6 +251,21 @@ class DashboardTest {
     }
 
     @Test
+    void aQuestionThatStaysOpenThroughAResizeCancelsNoOtherPlan() {
+        leader.planState = Plan.State.RUNNING;
+        open();
+        browser.click("#cancel");
+        long laterMs = leader.createdMs + 1;
+        leader.createdMs = laterMs;
+        leader.resizedMs = laterMs;
+        browser.answer(true);
+
+        browser.expect("#failure", "Plan 7 is another plan now");
+        browser.expect("#resize", "The resize took over at");
+        assertThat(leader.commands).isEmpty();
+    }
+
+    @Test
     void aDoubleClickIsOneCommand() {
         leader.planState = Plan.State.RUNNING;
         open();
@@ -352,7 +367,16 @@ class DashboardTest {
     @Test
     void amongFourHundredWorkersThePageNamesTheSlowOneTheHotKeyAndTheRejects() {
         leader.workers = 400;
+        leader.otherState = Plan.State.RUNNING;
         open();
+
+        browser.expect("#glance-machines", "worker-197 is hot", "120%", "worker-1 is slow: its disk is slow");
+        browser.expect("#glance-waits", "Stage 0: processor time (40% of the time, on worker-3)");
+        browser.expect("#glance-plans", "8. Rebalance, running: 300 bins, because fleet");
+        browser.expect("#glance-wishes", "wants 402 workers", "pinned to 1 worker");
+        browser.expect("[data-worker=worker-197].hot");
+        assertThat((Number) browser.run("return document.querySelector('#glance').getBoundingClientRect().bottom"))
+                .matches(bottom -> bottom.intValue() < 600, "on a laptop's first screen");
 
         browser.expect("#ranking", "worker-1\t", "slow", "worker-391\t95%");
         browser.expect("#hot-keys", "“fleet”\t20%\t0.500\tworker-3");

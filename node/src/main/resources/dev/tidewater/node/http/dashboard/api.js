@@ -27,7 +27,7 @@ export const get = (path, query = {}) => call('GET', path, query, AbortSignal.ti
 });
 
 export const post = (path, query = {}) => call('POST', path, query, AbortSignal.timeout(COMMAND_TIMEOUT_MS)).catch(error => {
-  throw error.name === 'TimeoutError' ? new Error('The command got no answer. It may yet take effect, so look before you repeat it.') : error;
+  throw error.name === 'TimeoutError' || error instanceof Unanswered ? new Error('The command got no answer. It may yet take effect, so look before you repeat it.') : error;
 });
 
 // A link that opens this page on another coordinator.
@@ -45,7 +45,7 @@ async function call(method, path, query, signal) {
   if (!/^[!-~]+$/.test(token)) throw new Unauthorized();
   const headers = {Authorization: `Bearer ${token}`};
   const response = await fetch(`api/${path}?${new URLSearchParams(query)}`, {method, headers, signal}).catch(error => {
-    throw error instanceof TypeError ? new Error(`${location.host} cannot be reached.`) : error;
+    throw error instanceof TypeError ? new Unanswered(`${location.host} cannot be reached.`) : error;
   });
   if (response.status === 401) throw new Unauthorized();
   const answer = await response.json();

@@ -12,7 +12,7 @@ export const percent = share => `${count(share * 100)}%`;
 export const micros = us => millis(us / 1000);
 export const clock = ms => new Date(ms).toLocaleTimeString('en-GB');
 export const moment = ms => new Date(ms).toLocaleTimeString('en-GB', {timeZoneName: 'short'});
-export const date = ms => new Date(ms).toLocaleString('en-GB', {timeZoneName: 'short'});
+export const date = ms => new Date(ms).toLocaleString('en-GB', {dateStyle: 'medium', timeStyle: 'long'});
 export const threads = busy => busy.toFixed(3);
 export const quoted = text => `“${text}”`;
 export const word = constant => constant.toLowerCase().replaceAll('_', ' ');

@@ -15,7 +15,7 @@ export function drawLoad(top, status, latest) {
     rate(stage.eventsPerSecond),
     threads(stage.busy),
     time(stage, status, latest),
-    wait(stage.waits.find(({share}) => share >= NOTABLE_WAIT)),
+    longestWait(stage) ?? '–',
   ]));
   list('sinks', 'No sink has had records lately.', ['Sink', 'Records', 'p50', 'p99'], top.sinks,
     sink => [sink.topic, rate(sink.recordsPerSecond), millis(sink.p50Ms), millis(sink.p99Ms)]);
@@ -30,7 +30,10 @@ export function drawLoad(top, status, latest) {
 const list = (id, ifEmpty, headings, items, cellsOf) =>
   show($(id), items.length === 0 ? html('p', {class: 'faint'}, ifEmpty) : table(headings, items, cellsOf));
 
-const wait = longest => longest ? `${longest.text} (${percent(longest.share)} of the time, on ${longest.worker})` : '–';
+export function longestWait({waits}) {
+  const longest = waits.find(({share}) => share >= NOTABLE_WAIT);
+  return longest && `${longest.text} (${percent(longest.share)} of the time, on ${longest.worker})`;
+}
 
 // A later stage's time is compared with the coordinator's clock, since the browser's may be anywhere.
 function time({stage, lagMs}, status, latest) {

@@ -4,6 +4,7 @@ import {Forbidden, Unanswered, Unauthorized, firstPeer, forgetToken, get, hasTok
 import {drawChart} from './chart.js';
 import {epoch, showFailure} from './commands.js';
 import {$, html, show} from './dom.js';
+import {drawGlance} from './glance.js';
 import {drawInputs} from './inputs.js';
 import {drawLoad} from './load.js';
 import './lookup.js';
@@ -36,9 +37,10 @@ async function refresh() {
     drawInputs(status);
     drawSavepoints(status.savepoints);
     drawChart(samples);
-    drawWorkers(status.workers);
+    drawWorkers(status);
     drawSchedules(schedules);
     drawPlans(plans, status.workers);
+    drawGlance(status, top, plans.all, samples.at(-1));
     showOffline(null);
   } catch (error) {
     if (error instanceof Unauthorized) signOut(true);

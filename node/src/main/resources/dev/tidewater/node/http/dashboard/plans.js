@@ -27,10 +27,10 @@ export function drawPlans({all, askedId, plan}, workers) {
   $('no-plans').hidden = Boolean(plan);
   $('plan').hidden = $('plan-choice').hidden = !plan;
   const others = all.filter(each => each.id !== plan?.id && isUnderWay(each));
-  show($('other-plans'), ...(others.length === 0 ? [] : [`Also pending: ${others.map(name).join('; ')}.`]));
+  show($('other-plans'), ...(others.length === 0 ? [] : [`Also pending: ${others.map(nameOf).join('; ')}.`]));
   if (!plan) return;
   chosenId = plan.id;
-  show($('plan-choice'), ...all.map(each => html('option', {value: each.id}, `${name(each)}, ${stateOf(each)[0]}`)));
+  show($('plan-choice'), ...all.map(each => html('option', {value: each.id}, `${nameOf(each)}, ${stateOf(each)[0]}`)));
   $('plan-choice').value = plan.id;
   drawPlan(plan);
 }
@@ -38,7 +38,7 @@ export function drawPlans({all, askedId, plan}, workers) {
 const isUnderWay = plan => plan.stepsPending > 0 && plan.state !== 'SAVED';
 const isScheduled = plan => plan.state === 'RUNNING' && Math.max(plan.startAtMs, plan.plannedMs) > Date.now();
 
-function stateOf(plan) {
+export function stateOf(plan) {
   if (isScheduled(plan)) return ['scheduled', ''];
   if (plan.state !== 'FINISHED' || plan.stepsRolledBack === 0) return [word(plan.state), TONES[plan.state]];
   const rolledBack = `${plural(plan.stepsRolledBack, 'step')} rolled back`;
@@ -53,11 +53,12 @@ function choose(id) {
 
 function drawPlan(plan) {
   shown = plan;
-  show($('plan-title'), name(plan));
+  show($('plan-title'), nameOf(plan));
   pill($('plan-state'), ...stateOf(plan));
   Object.entries(COMMANDS).forEach(([command, states]) => $(command).hidden = !states.includes(plan.state));
   $('plan-progress').value = plan.stepsCompleted / Math.max(1, plan.steps.length);
   show($('plan-summary'), progress(plan));
+  show($('plan-reason'), plan.reason ? `Why: ${plan.reason}.` : '');
   show($('plan-steps'), table(['From → to', 'Stage: bins', 'Status'], plan.steps.toSorted((a, b) => rank(a) - rank(b)), step => [
     `${step.from} → ${step.to}`,
     html('span', {class: 'bins', tabindex: 0}, `${step.stage}: ${step.bins}, ${size(step.bytes)}`),
@@ -68,7 +69,7 @@ function drawPlan(plan) {
 }
 
 const title = ({kind, subject}) => `${kind[0]}${word(kind).slice(1)}${kind === 'MOVE' ? ' to' : ''} ${subject}`.trim();
-const name = plan => `${plan.id}. ${title(plan)}`;
+export const nameOf = plan => `${plan.id}. ${title(plan)}`;
 
 // Steps under way come first, and those that went well last.
 const rank = step => ({PENDING: step.startedMs ? 0 : 2, ROLLED_BACK: 1, COMPLETED: 3})[step.state];
@@ -129,7 +130,11 @@ onCommand($('preview-start'), async () => {
 });
 Object.keys(COMMANDS).forEach(command => onCommand($(command), async () => {
   const plan = shown;
-  if (command === 'cancel' && !confirm(`Cancel plan ${name(plan)}? That cannot be undone.`)) return;
+  if (command === 'cancel' && !confirm(`Cancel plan ${nameOf(plan)}? That cannot be undone.`)) return;
+  // The question may have been open for long, and a resize numbers plans anew.
+  if (command === 'cancel' && (await get('plan', {id: plan.id})).createdMs !== plan.createdMs) {
+    throw new Error(`Plan ${plan.id} is another plan now, so nothing was cancelled.`);
+  }
   const changed = await post(`plan/${command}`, {id: plan.id});
   if (changed.id === chosenId) drawPlan(changed);
 }));

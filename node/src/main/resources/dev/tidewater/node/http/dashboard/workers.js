@@ -17,7 +17,7 @@ const MEASURES = {
   p99Us: {name: 'p99', text: micros, isKnown: worker => hasReported(worker) && worker.p99Us > 0},
   lagMs: {name: 'Lag', text: millis, isKnown: worker => worker.alive && !worker.lagUnknown},
 };
-const TONES = {up: 'good', down: 'bad', slow: 'warn', stopping: 'warn', draining: 'warn', drained: 'warn'};
+const TONES = {up: 'good', down: 'bad', hot: 'hot', slow: 'warn', stopping: 'warn', draining: 'warn', drained: 'warn'};
 const MOST_TILES = 20;
 const MOST_SQUARES = 200;
 const RANKED = 5;
@@ -28,8 +28,14 @@ let cells = new Map();
 let workers = [];
 let chosen = null;
 
-export function drawWorkers(latest = workers) {
-  workers = latest.toSorted((a, b) => byName.compare(a.name, b.name));
+export function drawWorkers({workers: latest, control}) {
+  const pins = Map.groupBy(control.pins, pin => pin.worker);
+  workers = latest.map(worker => ({...worker, isHot: Object.hasOwn(control.hot, worker.name), pins: pins.get(worker.name)}))
+    .toSorted((a, b) => byName.compare(a.name, b.name));
+  redraw();
+}
+
+function redraw() {
   if (workers.length !== cells.size || workers.some(worker => !cells.has(worker.name))) {
     cells = new Map(workers.map(({name}) => [name, html('button', {'data-worker': name})]));
     $('heat-map').replaceChildren(...cells.values());
@@ -48,9 +54,9 @@ export function drawWorkers(latest = workers) {
 const isWanted = ({name}) => name.toLowerCase().includes(wanted());
 const wanted = () => $('find').value.trim().toLowerCase();
 
-// Small cells have no names, so this lists the workers that are slow, and those with the highest figures.
+// Small cells have no names, so this lists the workers that are hot or slow, and those with the highest figures.
 function ranking(figure) {
-  const listed = workers.filter(isWanted).toSorted((a, b) => b[figure] - a[figure]).filter((worker, rank) => rank < RANKED || worker.demoted);
+  const listed = workers.filter(isWanted).toSorted((a, b) => b[figure] - a[figure]).filter((worker, rank) => rank < RANKED || worker.demoted || worker.isHot);
   return table(['Worker', MEASURES[figure].name, 'State'], listed, worker => [worker.name, measured(worker, figure), stateOf(worker)]);
 }
 
@@ -85,6 +91,7 @@ function drawChosen(worker) {
     'Copy limit': `${size(worker.copyBytesPerSecond)}/s`,
     ...hasReported(worker) && {'Its slowest thread spends its time on': shares(worker.account.spentUs)},
     ...worker.alive && worker.demoted && {'Slow because': worker.demoted},
+    ...worker.pins && {'Pinned': worker.pins.map(pin => `stage ${pin.stage}: ${pin.bins}`).join('; ')},
     ...worker.evicted && {'Last evicted': `${moment(worker.evicted.timeMs)}: ${worker.evicted.reason}`},
   }));
 }
@@ -98,21 +105,21 @@ const shares = spentUs => Object.entries(spentUs)
 
 const measured = (worker, figure) => MEASURES[figure].isKnown?.(worker) === false ? '–' : MEASURES[figure].text(worker[figure]);
 
-function stateOf({alive, leaving, draining, demoted, bins}) {
+function stateOf({alive, leaving, draining, demoted, isHot, bins}) {
   if (!alive) return 'down';
   if (leaving) return 'stopping';
   if (draining) return bins > 0 ? 'draining' : 'drained';
-  return demoted ? 'slow' : 'up';
+  return demoted ? 'slow' : isHot ? 'hot' : 'up';
 }
 
 function choose(name) {
   chosen = name;
-  drawWorkers();
+  redraw();
 }
 
 $('measure').append(...Object.entries(MEASURES).map(([figure, {name}]) => html('option', {value: figure}, name)));
-$('measure').addEventListener('change', () => drawWorkers());
+$('measure').addEventListener('change', redraw);
 $('find').addEventListener('input', () => choose(workers.find(({name}) => name.toLowerCase() === wanted())?.name));
 $('heat-map').addEventListener('click', event => choose(event.target.closest('button')?.dataset.worker ?? chosen));
 onCommand($('drain'), () => preview('drain', {worker: chosen}));
-onCommand($('undrain'), async () => drawWorkers((await post('undrain', {worker: chosen})).workers));
+onCommand($('undrain'), async () => drawWorkers(await post('undrain', {worker: chosen})));
