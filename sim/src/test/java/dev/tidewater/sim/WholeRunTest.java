@@ -39,6 +39,14 @@ class WholeRunTest {
     }
 
     @Test
+    void hotWorkersAreRelievedAmidAnUpgradeAResizeAndARestore() {
+        WholeRun run =
+                new WholeRun(WholeRun.FIRST_WITH_SURGES + 1, List.of(Event.UPGRADE, Event.RESIZE, Event.RESTORE), null);
+        run.run();
+        assertThat(run.reliefs()).isPositive();
+    }
+
+    @Test
     void aRestoredJobGoesBackToItsStart() {
         runCalmly(Event.RESTORE, Event.LOSS_SINCE_START);
     }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.DoubleSupplier;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
@@ -39,6 +40,7 @@ final class Producers {
     private final Set<Long> parcelTimes = new HashSet<>();
     private final List<Long> planted = new ArrayList<>();
     private long number;
+    private int surgingKeys;
     private boolean changesRates;
     private boolean hasEnded;
     private boolean sendsFragile;
@@ -64,10 +66,12 @@ final class Producers {
                 }
             }
         }
-        send(1, dice.oneOf(5, 20) / 100.0, this::order);
-        send(2, dice.oneOf(1, 8) / 100.0, this::parcel);
-        send(3, 0.02, () -> change(WholeJob.ACCOUNTS));
-        send(4, 0.01, () -> {
+        double orders = dice.oneOf(5, 20) / 100.0;
+        double parcels = dice.oneOf(1, 8) / 100.0;
+        send(1, () -> surgingKeys > 0 ? 1 : orders, this::order);
+        send(2, () -> parcels, this::parcel);
+        send(3, () -> 0.02, () -> change(WholeJob.ACCOUNTS));
+        send(4, () -> 0.01, () -> {
             if (changesRates) {
                 change(WholeJob.RATES);
             }
@@ -82,11 +86,11 @@ final class Producers {
                         .toList());
     }
 
-    private void send(int lastDigit, double chance, Runnable one) {
+    private void send(int lastDigit, DoubleSupplier chance, Runnable one) {
         scheduler.after(
                 lastDigit * MS,
                 () -> scheduler.every(ROUND_MS * MS, () -> {
-                    if (!hasEnded && dice.chance(chance)) {
+                    if (!hasEnded && dice.chance(chance.getAsDouble())) {
                         one.run();
                     }
                 }));
@@ -124,7 +128,7 @@ final class Producers {
     }
 
     private String anyKey() {
-        return "k" + dice.below(KEYS);
+        return "k" + dice.below(surgingKeys > 0 ? surgingKeys : KEYS);
     }
 
     private SimPartition homeOf(String topic, String key) {
@@ -150,6 +154,11 @@ final class Producers {
     /// Whether some values are those of [Retries].
     void setFragile(boolean sends) {
         sendsFragile = sends;
+    }
+
+    /// Has it send all the orders that it can, for only so many keys, or with 0 as usual again.
+    void setSurging(int keys) {
+        surgingKeys = keys;
     }
 
     /// Gives the next order or parcel this value.

@@ -51,8 +51,14 @@ import org.jspecify.annotations.Nullable;
 /// @param registry null unless the values of its topics have schema ids
 /// @param hasExtras whether it has [Baskets] and the values of [Retries] too
 /// @param adopts whether the stirred orders also go to an [AdoptedTopic]
+/// @param onInput is called for each order and parcel, and may take simulated time
 public record WholeJob(
-        int edition, Partitioning partitioning, @Nullable SchemaSource registry, boolean hasExtras, boolean adopts)
+        int edition,
+        Partitioning partitioning,
+        @Nullable SchemaSource registry,
+        boolean hasExtras,
+        boolean adopts,
+        Runnable onInput)
         implements Job {
     static final String ORDERS = "orders";
     static final String PARCELS = "parcels";
@@ -98,7 +104,7 @@ public record WholeJob(
         Guard guard = Guard.ofThisThread();
 
         KeyedStream<String, Long> orders = sturdy(flow.source(ORDERS, KEYS, inTopics, partitioning), ORDERS, inTopics)
-                .process("stir-orders", new Stirring(rates, edition, true, guard));
+                .process("stir-orders", new Stirring(rates, edition, true, guard, onInput));
         orders.sink(STIRRED, inTopics);
         if (adopts) {
             orders.sink(AdoptedTopic.NAME, value -> value, inTopics)
@@ -124,8 +130,8 @@ public record WholeJob(
 
         KeyedStream<String, Long> bridged = flow.bridge(
                 PARCELS, KEYS, inTopics, BridgeTime.ownTimestamps(Duration.ofMillis(300), BridgeTime.Late.REJECT));
-        KeyedStream<String, Long> parcels =
-                sturdy(bridged, PARCELS, inTopics).process("stir-parcels", new Stirring(rates, edition, true, guard));
+        KeyedStream<String, Long> parcels = sturdy(bridged, PARCELS, inTopics)
+                .process("stir-parcels", new Stirring(rates, edition, true, guard, onInput));
         parcels.sink(SHIPPED, inTopics);
 
         KeyedStream<String, Long> merged = flow.merge(
@@ -134,7 +140,7 @@ public record WholeJob(
                     case Either.Left<Long, Long>(Long order) -> order;
                     case Either.Right<Long, Long>(Long parcel) -> parcel;
                 })
-                .process("stir-merged", new Stirring(rates, edition, false, guard));
+                .process("stir-merged", new Stirring(rates, edition, false, guard, () -> {}));
         merged.sink(MERGED, inTopics);
         merged.mapWithKey(Map::entry)
                 .sink(LATEST, Map.Entry::getValue, inTopics)
@@ -212,13 +218,14 @@ public record WholeJob(
     }
 
     /// @param guard that of the simulator's thread, for which a second try runs on another
-    private record Stirring(TableView<Long> rates, int edition, boolean hasTimers, Guard guard)
+    private record Stirring(TableView<Long> rates, int edition, boolean hasTimers, Guard guard, Runnable onInput)
             implements KeyedFunction<String, Long, Long> {
         private static final ValueState<Long> SO_FAR = new ValueState<>("so-far", VALUES);
 
         @SuppressWarnings("unchecked")
         KeyedFunction<Object, Object, Object> in(int later) {
-            return (KeyedFunction<Object, Object, Object>) (Object) new Stirring(rates, later, hasTimers, guard);
+            return (KeyedFunction<Object, Object, Object>)
+                    (Object) new Stirring(rates, later, hasTimers, guard, onInput);
         }
 
         @Override
@@ -228,6 +235,7 @@ public record WholeJob(
 
         @Override
         public void onEvent(Long value, Context<String, Long> context) {
+            onInput.run();
             onTimer(value, context);
             if (value == THROWS) {
                 throw new IllegalArgumentException("a bad value");

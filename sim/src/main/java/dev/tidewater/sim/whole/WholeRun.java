@@ -53,6 +53,9 @@ public final class WholeRun {
     /// From this seed on, the brokers have queues, and slow spells beside the other faults.
     public static final long FIRST_WITH_TRIOS = 1_500_000_000;
 
+    /// From this one on, they have [Surges] too.
+    public static final long FIRST_WITH_SURGES = 1_750_000_000;
+
     /// The reference goes by the true time, and no input can make a restored job's first checkpoint again.
     private static final Set<Fault> LEFT_OUT = Set.of(
             Fault.CLOCK_STEP,
@@ -71,6 +74,7 @@ public final class WholeRun {
     private final @Nullable SimRegistry registry;
     private final boolean hasExtras;
     private final @Nullable Retries retries;
+    private final Surges surges;
     private final Producers producers;
     private final @Nullable AdoptedTopic adopted;
     private final Deployment job;
@@ -97,9 +101,12 @@ public final class WholeRun {
         registry = seed % 4 == 2 ? new SimRegistry(scheduler, new Dice(-seed)) : null;
         hasExtras = seed % 8 == 3 || seed % 8 == 4 || seed % 8 == 6;
         boolean adopts = seed % 8 == 1 || seed % 8 == 4 || seed % 8 == 6;
-        Setup setup = drawSetup();
+        surges = new Surges(scheduler, new Dice(seed ^ 1).split());
+        Setup setup = seed >= FIRST_WITH_SURGES ? drawSetup().withStandbys(1) : drawSetup();
         World world = World.of(
-                new Layout(new WholeJob(0, partitioning, registry, hasExtras, adopts).graph(), drawSpec()),
+                new Layout(
+                        new WholeJob(0, partitioning, registry, hasExtras, adopts, surges::onInput).graph(),
+                        drawSpec(seed >= FIRST_WITH_SURGES ? 4 : 1)),
                 setup,
                 scheduler,
                 dice.split());
@@ -118,8 +125,16 @@ public final class WholeRun {
             job.setTrios(new Trios(world.layout(), scheduler, new Dice(-seed).split()));
         }
         retries = hasExtras ? new Retries(job) : null;
+        if (seed >= FIRST_WITH_SURGES) {
+            surges.start(job, producers);
+        }
         producers.setFragile(hasExtras);
         sinceStart = new Accident(job, dice);
+    }
+
+    /// How many plans have taken bins off hot workers.
+    public int reliefs() {
+        return surges.plans();
     }
 
     /// How many rejects have been sent again.
@@ -147,12 +162,12 @@ public final class WholeRun {
                 .withRealState();
     }
 
-    private JobSpec drawSpec() {
+    private JobSpec drawSpec(int leastBins) {
         int lanes = dice.between(1, 2);
         int accounts = dice.between(1, 2);
         return new JobSpec(
                         lanes,
-                        lanes * dice.oneOf(1, 2, 4),
+                        lanes * Math.max(leastBins, dice.oneOf(1, 2, 4)),
                         1,
                         dice.between(1, 3),
                         "secret",
@@ -241,7 +256,8 @@ public final class WholeRun {
 
     private void restore() {
         begin(new Replacement(job, dice)
-                .replaceBy(new WholeJob(++lastEdition, partitioning, registry, hasExtras, adopted != null)));
+                .replaceBy(new WholeJob(
+                        ++lastEdition, partitioning, registry, hasExtras, adopted != null, surges::onInput)));
         sinceStart = new Accident(job, dice);
         accident = null;
     }

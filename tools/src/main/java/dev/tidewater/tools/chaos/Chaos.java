@@ -55,7 +55,8 @@ final class Chaos {
     private static List<Report.Outage> inject(Settings settings, Rig rig, Witness witness, Consumer<String> progress)
             throws InterruptedException {
         List<Incident> incidents = Incident.draw(settings.seed(), settings.faults(), settings.kinds(), rig.nodes());
-        Storm storm = new Storm(rig, settings.atOnce(), progress, why -> witness.fail(Promise.RESUMES, why));
+        Storm storm = new Storm(
+                rig, witness::overload, settings.atOnce(), progress, why -> witness.fail(Promise.RESUMES, why));
         List<Report.Outage> outages = new ArrayList<>();
         int round = settings.atOnce() == 1 ? 1 : ROUND;
         boolean flows = witness.awaitOutput();

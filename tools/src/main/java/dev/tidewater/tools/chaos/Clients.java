@@ -38,6 +38,7 @@ final class Clients implements AutoCloseable {
     /// For each sink's partition, the logical time of the newest output.
     private final Map<Partition, Long> newestMs = new ConcurrentHashMap<>();
 
+    private volatile int extraPerSecond;
     private volatile boolean sending = true;
     private volatile boolean receiving = true;
 
@@ -51,14 +52,15 @@ final class Clients implements AutoCloseable {
 
     private boolean send(Producer<byte[], byte[]> producer, Subject.Feed feed, int eventsPerSecond) {
         try {
-            long startUs = System.currentTimeMillis() * 1000;
+            long nextNs = System.currentTimeMillis() * 1_000_000;
             long events = 0;
             while (sending) {
-                long dueUs = startUs + events * 1_000_000 / eventsPerSecond;
+                long dueUs = nextNs / 1_000;
                 if (dueUs > System.currentTimeMillis() * 1000) {
                     Waits.sleep(SEND_INTERVAL);
                 } else {
                     feed.sendNext(events++, dueUs, (to, key, value) -> send(producer, to, key, value));
+                    nextNs += 1_000_000_000 / (eventsPerSecond + extraPerSecond);
                 }
             }
             producer.flush();
@@ -105,6 +107,11 @@ final class Clients implements AutoCloseable {
         newestMs.merge(partition, position.timeMs(), Math::max);
         subject.dueMs(record.topic(), record.value())
                 .ifPresent(dueMs -> waitsMs.merge(dueMs - dueMs % 50, System.currentTimeMillis() - dueMs, Math::max));
+    }
+
+    /// Has it send so many events a second besides its usual ones.
+    void setExtra(int perSecond) {
+        extraPerSecond = perSecond;
     }
 
     long sent() {

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
@@ -32,6 +33,7 @@ final class Injector {
     private static final Duration REFILL = Duration.ofMillis(50);
 
     private final Rig rig;
+    private final Consumer<String> overload;
     private final LocalCluster local;
     private final Nodes nodes;
     private final Incident incident;
@@ -39,7 +41,8 @@ final class Injector {
     private final Random random;
     private Fault landed;
 
-    Injector(Rig rig, Incident incident) {
+    Injector(Rig rig, Consumer<String> overload, Incident incident) {
+        this.overload = overload;
         this.rig = rig;
         this.incident = incident;
         local = rig.local();
@@ -61,6 +64,7 @@ final class Injector {
             case KILL_COORDINATOR -> () -> crash(coordinator());
             case PAUSE_COORDINATOR -> () -> pause(coordinator());
             case SLOW_WORKER, SLOW_BROKER -> () -> slowDown(node);
+            case HOT_WORKER -> () -> overload.accept(node);
             case SLOW_WORKER_DISK, SLOW_BROKER_DISK -> () -> slowDisk(node);
             case WORKER_LOSES_PACKETS -> () -> losePackets(allWays);
             case TERMINATE_WORKER -> this::terminate;

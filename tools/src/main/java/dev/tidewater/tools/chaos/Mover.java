@@ -46,7 +46,7 @@ final class Mover implements AutoCloseable {
 
     private void command() {
         String worker = workers.get(random.nextInt(workers.size()));
-        switch (random.nextInt(14)) {
+        switch (random.nextInt(15)) {
             case 0 -> {
                 operator.drain(worker);
                 linger(3_000);
@@ -72,6 +72,7 @@ final class Mover implements AutoCloseable {
                 }
             }
             case 10 -> operator.rebalance(Start.at(soonMs()));
+            case 11 -> operator.unpin(0, BinSet.EMPTY);
             default -> move(worker, 0);
         }
     }

@@ -14,13 +14,16 @@ final class Storm {
     record Strike(Fault fault, long fromMs, long toMs) {}
 
     private final Rig rig;
+    private final Consumer<String> overload;
     private final int atOnce;
     private final Consumer<String> progress;
     private final Consumer<String> onCrash;
     private final List<Incident> running = new ArrayList<>();
 
+    /// @param overload makes a worker hot for a while
     /// @param onCrash is told of a node that stopped by itself
-    Storm(Rig rig, int atOnce, Consumer<String> progress, Consumer<String> onCrash) {
+    Storm(Rig rig, Consumer<String> overload, int atOnce, Consumer<String> progress, Consumer<String> onCrash) {
+        this.overload = overload;
         this.rig = rig;
         this.atOnce = atOnce;
         this.progress = progress;
@@ -72,7 +75,7 @@ final class Storm {
 
     private Fault inject(Incident incident) {
         try {
-            return new Injector(rig, incident).run();
+            return new Injector(rig, overload, incident).run();
         } catch (UserError failedToStart) {
             onCrash.accept(String.valueOf(failedToStart.getMessage()));
             return incident.fault();

@@ -1,6 +1,9 @@
 package dev.tidewater.tools.chaos;
 
+import dev.tidewater.core.coordinator.planning.Start;
+import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.plan.Plan;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Operator;
 import dev.tidewater.node.Waits;
@@ -24,6 +27,8 @@ final class Witness implements AutoCloseable {
     private static final Duration RECOVERY = Duration.ofMinutes(2);
 
     private static final Duration PATIENCE = Duration.ofSeconds(30);
+    /// In events a second.
+    private static final int MOST_EXTRA = 256_000;
 
     private final Consumer<String> progress;
     private final Operator operator;
@@ -31,6 +36,7 @@ final class Witness implements AutoCloseable {
     private final Recording recording;
     private final Clients clients;
     private final Mover mover;
+    private final BinSet half;
 
     /// @param dir holds the recording
     Witness(
@@ -48,12 +54,40 @@ final class Witness implements AutoCloseable {
         checker = new Checker(layout, new KafkaLogs(kafka), dir, PATIENCE);
         recording = Recording.in(Unchecked.get(() -> Files.createDirectories(dir.resolve("recording"))), layout);
         clients = new Clients(kafka, subject, subject.feed(layout, seed), recording, eventsPerSecond);
+        half = BinSet.range(
+                0, Math.ceilDiv(layout.stage(0).lanes() * layout.stage(0).binsPerLane(), 2));
         mover = new Mover(operator, layout, workers, seed);
     }
 
     /// The longest wait for a score, among the events that were due in a span of time.
     long longestWaitMs(long fromMs, long toMs) {
         return clients.longestWaitMs(fromMs, toMs);
+    }
+
+    /// Gives a worker half of the first stage's bins, and doubles the input each second until the autopilot acts or
+    /// any worker falls behind.
+    void overload(String worker) {
+        try {
+            operator.move(0, half, worker, 0, Start.NOW);
+            Waits.sleep(Duration.ofSeconds(3));
+            operator.unpin(0, BinSet.EMPTY);
+            long fromMs = System.currentTimeMillis();
+            for (int extra = 4_000; extra <= MOST_EXTRA && !isStrained(fromMs); extra *= 2) {
+                operator.autopilot(true);
+                clients.setExtra(extra);
+                Waits.sleep(Duration.ofSeconds(1));
+            }
+        } catch (UserError refused) {
+            // Another fault has come between.
+        } finally {
+            clients.setExtra(0);
+        }
+    }
+
+    private boolean isStrained(long sinceMs) {
+        return operator.status().workers().stream().anyMatch(worker -> worker.lagMs() > 1_000)
+                || operator.plans().stream()
+                        .anyMatch(plan -> plan.kind() == Plan.Kind.AUTOPILOT && plan.createdMs() > sinceMs);
     }
 
     boolean awaitOutput() {
