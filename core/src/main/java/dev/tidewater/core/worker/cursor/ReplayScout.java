@@ -45,10 +45,12 @@ final class ReplayScout implements AutoCloseable {
         while (!cold.isEmpty() && cold.getFirst() < position) {
             cold.removeFirst();
         }
+        // Opening a reader costs a fetch, so one that only a detour has overtaken passes over what that has seen.
+        records.closeIfAtOrBefore(position);
+        long afterOffset = records.isOpen() ? position : Math.max(position, seenThrough);
         try {
             for (int left = Lookahead.MAX_RECORDS; left > 0 && mayGoOn(); left--) {
-                // Opening a reader costs a trip, so one that a detour has overtaken passes over what that has seen.
-                LogRecord record = records.peekAfter(records.isOpen() ? position : seenThrough);
+                LogRecord record = records.peekAfter(afterOffset);
                 if (record == null) {
                     return;
                 }
