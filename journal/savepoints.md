@@ -72,3 +72,9 @@ A cursor takes the snapshots of all its bins in one step, so a thread with tens 
 | A lane's time has leapt into the future | It fails, since that lane has passed every time that the leader tries. Take an offline one. |
 
 A job of an earlier release can take savepoints once all of its nodes run this one.
+
+## Reading runs side by side
+
+A worker's export made one request at a time, about 40,000 for its share of the fleet, so at least 25 minutes. Reading eight shards at once would take 200 MB of a small worker's heap.
+`ScannedRun` instead asks for all of a shard's runs together, a few MiB ahead in each, and begins the next shard early. `experiments/dense/ScanTime.java` scans one bin of 46 MB behind a store that adds 30 ms.
+Its 92 requests took 3,550, 3,470 and 3,476 ms one at a time, and 687, 671 and 673 ms with sixteen readers. A savepoint's own files are still written one at a time.

@@ -36,6 +36,9 @@ entries are paged out depends on each writer's heap. The owner's pages would sho
 So a renewal is a reload, made short. `StandbyRenewal` opens a second copy only to fetch its files, waits for the owner's next checkpoint, and then reports the bins as outdated, which the leader already knew how to handle.
 It takes at most 256 bins or 1 GiB of a lane at a time, and only those lack a warm standby, for the seconds of the reload.
 
+`sim/mutations` plants a standby that keeps its former pin's files, and seed 107 notices. It has to shorten the pins too, since few runs last long enough for a merge, a new pin and a promotion.
+The tests of standbys had no janitor, and so could not have noticed either. They have one now.
+
 ## The pace
 
 A worker now has five seconds of copying queued, with twelve downloads. Workers that fetch for standbys count against `cluster-copy-rate`, and their latency steers the pace, as with moves.
