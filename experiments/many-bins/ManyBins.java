@@ -134,7 +134,7 @@ public final class ManyBins {
             public void sendToLeader(WorkerMessage message) { (message instanceof WorkerMessage.Frontiers ? TO_AGGREGATOR : TO_LEADER).add(Json.write(message)); }
             public CoordinatorMessage poll() { return inbox.poll(); }
         };
-        WorkerSettings settings = new WorkerSettings(200, 5_000, 128 << 20, 158 << 20, 379 << 20, 1_000, 512);
+        WorkerSettings settings = new WorkerSettings(200, 5_000, Long.getLong("held", 128 << 20), 158 << 20, 379 << 20, 1_000, 512);
         LOOPS.add(new Loop("w" + id, id + 1, log -> {
             Worker worker = new Worker(new Writer(id + 1, "w" + id, 0), Site.UNKNOWN, true, LAYOUT, _ -> null, settings, log, host.backend(id + 1, () -> {}), link, new SystemClock());
             worker.setCoreToSpare(true);
