@@ -70,6 +70,7 @@ public final class ManyBins {
             System.exit(1);
         });
         Path dir = Path.of(args[0]);
+        for (int i = 0; i < Integer.getInteger("drills", 0); i++) dev.tidewater.node.worker.DrillGround.run(dir.resolve("drill"));
         for (String sink : List.of(FleetJob.SCORES, FleetJob.VEHICLE_WINDOWS)) {
             Recorder recorder = LATENCIES.computeIfAbsent(sink, _ -> new Recorder(2));
             SharedLog.SINKS.put(sink, timeMs -> recorder.recordValue(Math.max(0, System.currentTimeMillis() - timeMs)));
@@ -103,7 +104,7 @@ public final class ManyBins {
         runFor("fill", 20, () -> 0);
         if (Boolean.getBoolean("late")) startWriter(1, dir);
         runFor("copy", 10, () -> status.get().binsWithoutStandby());
-        runFor("steady", 10, () -> status.get().binsWithoutStandby());
+        runFor("steady", Integer.getInteger("steady", 10), () -> status.get().binsWithoutStandby());
         CALLS.add(() -> started.join().drain("w0"));
         runUntil("drain", () -> status.get().workers().getFirst().bins() == 0, () -> status.get().workers().getFirst().bins());
         runFor("after", 12, () -> 0);
