@@ -73,7 +73,48 @@ Brokers served 19,000 requests a second.
 - **The drain waited for the store,** whose machines were 77% busy or stolen. It took thirty times its limit.
 - **Slower machines.** The load machine with the worst steady scores fed a worker that lost 39% of its time. That worker and two others were demoted.
 
-## The next question
+## A second run
 
 Since that run, the brokers go on without a slow follower, small exchange records ride with the frontier reports, a drain goes to standbys that have time, and covered bins are checkpointed every minute.
 One machine showed each apart, but it has no hosts that turn slow by themselves. Do the waits above end, and do the in-sync sets stay calm among such hosts?
+
+This is one run of 77db9344, with the same method on other machines of the same kind. All 93.6 million scores came, and `verify` passed on all lanes. The worst broker lost 5% to 20% of its time, and the worst worker about 40%.
+
+| Typical; slowest 1% | Scores' limit | Scores | Alerts | Vehicles' windows | The longest score |
+|---|--:|--:|--:|--:|--:|
+| The floor | 9.2; 17 | 29; 62 | | | 267 |
+| Steady | 7.4; 15 | 35; 94 | 71; 142 | 313; 930 | 198 |
+| A tenth is drained | 8.2; 20 | 37; 145 | 81; 206 | 272; 1,112 | 319 |
+| It gets its share back | 11; 25 | 55; 224 | 101; 332 | 374; 1,227 | 678 |
+| A worker is paused for 10 s | 11; 29 | 48; 289 | 85; 1,410 | 430; 1,526 | 1,753 |
+| One is killed | 11; 26 | 55; 150 | 101; 1,090 | 382; 894 | 1,382 |
+| One runs for a tenth of the time | 10; 17 | 44; 131 | 83; 397 | 262; 826 | 602 |
+| A broker does | 7.9; 14 | 48; 1,252 | 80; 912 | 405; 2,313 | 1,935 |
+| The rush hour moves | 10; 23 | 68; 664 | 99; 748 | 447; 2,933 | 1,227 |
+| Two neighbours are killed | 11; 23 | 86; 626 | 119; 638 | 524; 2,553 | 1,027 |
+
+| | Half of the machines | 90% | The last | The limit |
+|---|--:|--:|--:|--:|
+| Steady p99 of each load machine's scores, ms | 86 | 107 | 107 | 15 |
+| A drained worker's last handoff, s | 3.8 | 22 | 22 | 0.2, to copy 68 MB |
+| Its last bins' return, s. Four steps had not ended after 40 | 15 | 21 | 21 | 2.0, for 688 MB |
+
+In the steady phase, workers computed for 17% of the time, sent for 9%, lost 9% to their hosts and were idle for 65%. For brokers it was 8%, 15%, 3% and 73%. Nobody waited for a disk.
+
+**What has ended.** With the slow broker, scores were prompt again after 4 s, while the fault went on. The loss of two neighbours cost 1.0 s, and not 5.2. No leaders went round a trio.
+Batches for the fleets' exchange fell from 940 a second to about 200, and steady alerts took 1.5 times the scores' p99, and not 2.3. Leaders left a follower out 34 times in 390 s, and 21 of those were in the last two phases.
+
+**What has not.** Scores are still 1.5 times the floor, and 2.3 in the drain. The kill took 1.4 s, and not 0.8. Of the drain's 66 handoffs, 17 fell back, against none before. Four workers were demoted in that phase, whose release at once may count so, but we did not trace it. Up to eight of the 48 were demoted at a time.
+
+**The new bottleneck is one trio's links.** The last two phases had five spells of about a second with no fault to explain them. Two came with moves of leaders, and this is the likely cause of all.
+
+| MB/s | Steady | The drain | The slow broker | The rush hour | The loss |
+|---|--:|--:|--:|--:|--:|
+| A worker received, as a mean | 1.8 | 4.1 | 4.5 | 5.1 | 4.6 |
+| The brokers of the input's trio sent | 62, 66, 63 | 117, 77, 70 | 9, 148, 136 | 13, 164, 141 | 0, 101, 195 |
+| Those of the other trio sent | 2, 10, 0 | 4, 19, 0 | 4, 35, 0 | 6, 35, 0 | 4, 38, 0 |
+
+One connection between these machines carried 115 MB/s. Two things add up.
+
+1. **Moves scatter bins over lanes, for good.** A worker that owns or follows one bin of a lane fetches the whole lane. Its traffic more than doubled in the drain and never fell again, so takers and standbys should be chosen among those that read the lane already.
+2. **Half of six brokers are set apart for the exchanges,** which now have little to do. The other three hold every lane, and when one of them is slow, two lead them all. At full size only a quarter are apart.
