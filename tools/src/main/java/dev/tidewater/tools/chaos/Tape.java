@@ -1,7 +1,8 @@
 package dev.tidewater.tools.chaos;
 
+import dev.tidewater.api.Codecs;
+import dev.tidewater.api.Headers;
 import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.tools.Unchecked;
 import dev.tidewater.tools.verify.Logs;
 import java.io.BufferedInputStream;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.jspecify.annotations.Nullable;
@@ -40,23 +40,25 @@ final class Tape implements AutoCloseable {
     }
 
     void add(ConsumerRecord<byte[], byte[]> record) {
-        Header position = record.headers().lastHeader(OutputPosition.HEADER);
+        Headers.Builder headers = new Headers.Builder();
+        record.headers().forEach(header -> headers.add(header.key(), header.value()));
         add(
                 record.offset(),
                 record.timestamp(),
                 record.key(),
                 record.value(),
-                position == null ? null : position.value());
+                Codecs.encode(Headers.CODEC, headers.build()));
     }
 
+    /// @param headers as [Headers#CODEC] writes them, or null for none
     synchronized void add(
-            long offset, long timeMs, byte @Nullable [] key, byte @Nullable [] value, byte @Nullable [] position) {
+            long offset, long timeMs, byte @Nullable [] key, byte @Nullable [] value, byte @Nullable [] headers) {
         Unchecked.run(() -> {
             out.writeLong(offset);
             out.writeLong(timeMs);
             write(key);
             write(value);
-            write(position);
+            write(headers);
         });
         count++;
         end = Math.max(end, offset + 1);
@@ -115,10 +117,10 @@ final class Tape implements AutoCloseable {
         long timeMs = in.readLong();
         byte[] key = bytes(in);
         byte[] value = bytes(in);
-        byte[] position = bytes(in);
+        byte[] packed = bytes(in);
         RecordHeaders headers = new RecordHeaders();
-        if (position != null) {
-            headers.add(OutputPosition.HEADER, position);
+        if (packed != null) {
+            Codecs.decode(Headers.CODEC, packed).forEach(headers::add);
         }
         return new ConsumerRecord<>(
                 partition.topic(),
