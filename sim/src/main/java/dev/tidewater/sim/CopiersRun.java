@@ -23,7 +23,9 @@ import dev.tidewater.sim.world.Network;
 import dev.tidewater.sim.world.Scheduler;
 import dev.tidewater.sim.world.Violation;
 import java.io.PrintStream;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -51,6 +53,8 @@ public final class CopiersRun {
         PAUSE,
         HIBERNATION,
         CUT,
+        /// A claimant dies before it has fenced a holder that has heard of neither it nor the next.
+        CHAIN,
         GROWTH,
         /// Retention or compaction removes records of the adopted topic.
         CLEANING,
@@ -172,7 +176,7 @@ public final class CopiersRun {
         scheduler.note(() -> "%s of %s or %s".formatted(mishap, machine, partition));
         switch (mishap) {
             case MOVE -> move(partition);
-            case RIVAL -> Objects.requireNonNull(wanted.get(machine)).add(partition);
+            case RIVAL -> wantedBy(machine).add(partition);
             case KILL -> restart(machine);
             case PAUSE -> sleep(machine, dice.scale(10, 6_000) * MS);
             case HIBERNATION -> sleep(machine, SHORT_MEMORY.keptMs() * MS + 10 * SECOND);
@@ -185,6 +189,7 @@ public final class CopiersRun {
                 scheduler.after(dice.scale(100, 5_000) * MS, heal);
                 move(partition);
             }
+            case CHAIN -> chain(partition);
             case GROWTH -> {
                 int count = brokers.partitions(sink.topic()).size() + 1;
                 brokers.addPartitions(sink.topic(), count, dice.scale(1, 2_000) * MS);
@@ -198,7 +203,7 @@ public final class CopiersRun {
 
     private void move(Partition partition) {
         wanted.values().forEach(own -> own.remove(partition));
-        Objects.requireNonNull(wanted.get(dice.pick(machines))).add(partition);
+        wantedBy(dice.pick(machines)).add(partition);
     }
 
     private void restart(Machine machine) {
@@ -210,14 +215,38 @@ public final class CopiersRun {
     private void sleep(Machine machine, long durationNs) {
         machine.pause();
         Machine other = machines.get((machines.indexOf(machine) + 1) % machines.size());
-        Objects.requireNonNull(wanted.get(other)).addAll(Objects.requireNonNull(wanted.get(machine)));
+        wantedBy(other).addAll(wantedBy(machine));
         scheduler.runFor(durationNs);
-        Runnable heal = network.cut((from, to) -> to.equals(machine)
-                && from instanceof SimPartition broker
-                && broker.name().topic().equals(sink.copyLog()));
+        Runnable heal = network.cut((from, to) -> to.equals(machine) && isOf(sink.copyLog(), from));
         machine.resume();
         scheduler.after(SECOND, heal);
-        scheduler.after(2 * SECOND, Objects.requireNonNull(wanted.get(machine))::clear);
+        scheduler.after(2 * SECOND, wantedBy(machine)::clear);
+    }
+
+    private void chain(Partition partition) {
+        List<Machine> turns = new ArrayList<>(machines);
+        Collections.rotate(turns, dice.below(turns.size()));
+        wanted.values().forEach(own -> own.remove(partition));
+        wantedBy(turns.getFirst()).add(partition);
+        scheduler.runFor(SECOND);
+        Runnable heal = network.cut((from, to) -> (to.equals(turns.getFirst()) && isOf(sink.copyLog(), from))
+                || (from.equals(turns.get(1)) && isOf(sink.topic(), to)));
+        wantedBy(turns.get(1)).add(partition);
+        scheduler.runFor(500 * MS);
+        wantedBy(turns.get(1)).remove(partition);
+        restart(turns.get(1));
+        wantedBy(turns.getLast()).add(partition);
+        scheduler.runFor(2 * SECOND);
+        heal.run();
+        move(partition);
+    }
+
+    private Set<Partition> wantedBy(Machine machine) {
+        return Objects.requireNonNull(wanted.get(machine));
+    }
+
+    private static boolean isOf(String topic, Object endpoint) {
+        return endpoint instanceof SimPartition broker && broker.name().topic().equals(topic);
     }
 
     private void clean(Machine machine) {

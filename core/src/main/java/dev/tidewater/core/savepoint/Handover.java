@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.tidewater.api.BridgeTime;
 import dev.tidewater.api.Partitioning;
+import dev.tidewater.api.graph.Adoption;
 import dev.tidewater.api.graph.Bridging;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
@@ -317,9 +318,7 @@ public record Handover(
     }
 
     private void demandUnwritten(AdoptedSink sink) {
-        if (former != null
-                && former.adoptedSinks().stream()
-                        .anyMatch(old -> old.topic().equals(sink.topic()) && wasSink(old.staged()))) {
+        if (wasSink(sink.topic()) || wasSink(Adoption.stagedTopic(saved().name(), sink.topic()))) {
             throw outputTwiceIn(sink.topic());
         }
     }

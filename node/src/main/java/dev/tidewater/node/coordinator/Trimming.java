@@ -90,6 +90,8 @@ final class Trimming {
         topicsFor(Topic.Use.SINK)
                 .filter(cluster.layout()::servesAdoption)
                 .forEach(topic -> retentions.put(topic, cluster.config().get(Setting.INPUT_RETENTION)));
+        // A restore may have adopted what was the former job's own sink.
+        cluster.layout().adoptedSinks().forEach(sink -> retentions.remove(sink.topic()));
         retentions.keySet().removeIf(cluster.layout().graph().wiring()::compacts);
         return retentions;
     }
