@@ -71,6 +71,37 @@ whole run, with links, blocks and sweeps, gained only 11% (3,990 to 3,562 ns). A
 **Forcing more inlining did harm too.** With a cell's write inlined, the job's own method passed the compiler's limit on nodes, and its context and results were allocated: 504 bytes in place of 360.
 `HarnessesTest` now holds an event's allocation under the optimising compiler. With `-Xbatch` it gave the same count to the byte in separate runs.
 
+## Beside Flink, with no neighbours
+
+`./tidewater bench T1-long --peer flink` ran three times on a 32-processor EPYC machine that ran nothing else, with its files in memory. Every output of Tidewater and every score of Flink was checked.
+The build was 1949925c's event path, with [compiler flags](quiet-writers.md#what-was-tried) that were then dropped, and that cost about 45 ns an event.
+
+| | First | Second | Third |
+|---|--:|--:|--:|
+| Tidewater, thousands of events for each CPU-second | 400 | 429 | 403 |
+| Flink | 217 | 261 | 281 |
+| **The ratio** | **1.84** | **1.64** | **1.43** |
+| Tidewater's ns an event | 2,503 | 2,330 | 2,481 |
+| Of those, the writers | 1,842 | 1,667 | 1,749 |
+| Compilers | 186 | 179 | 192 |
+| Coordinators, about | 180 | 160 | 160 |
+| The collector | 94 | 86 | 112 |
+| Checkpoints | 64 | 105 | 118 |
+| Processors waited for the host, s | 66 | 14 | 18 |
+
+**Twice Flink is missed in every run.** Against its 260,000, that takes 1,920 ns an event, and three times takes 1,280, which is less than the writers alone.
+
+These further attempts on it gained little or nothing:
+
+| Attempt | Result |
+|---|---|
+| A sweep loads each key's state once | Kept: 1,848 → 1,816, 1,510 → 1,474 and 1,722 → 1,630 ns in the harness |
+| Huge pages for ZGC's heap | 2,242 and 2,203 ns, beside 2,134 and 2,147 |
+| G1 with huge pages | 2,181 ns, beside 2,134. The prototype's gain from it did not recur. |
+| Optimising three times later still | 2,029 ns beside 2,147, of which the compiler saved 20. It would [cost a quiet writer](quiet-writers.md) more. |
+
+The last three are unchecked runs with one broker, four side by side, whose places on the host differed by about 5%.
+
 ## What stands in the way of three times
 
 A prototype with a second, specialised path for plain events is still faster. It falls back on the old path for all else, so it has the logic twice, and cannot name a call that hangs.
@@ -84,5 +115,19 @@ One profile of both, in turn on one thread, shows where (ns an event, of 1,373 a
 | Parsing | 53 | 15 | It has a second parser, for records without headers. |
 | Finding the window's row | 42 | 20 | A hint leads to the row. |
 
-Beyond the writers, the collector, compilers, checkpoints and coordinators take a quarter of the engine's time. The collector's heap gets no huge pages unless the kernel gives them to shared memory.
-The default partitioning and later stages run from agendas, and so gain only from the links and the cells. They were not timed.
+Framing by block and hints were not built. In a later profile, the steps that framing by block would skip were under 4% of the loop, before the cost of keeping a block's outputs. Finding rows and foreseen cells was about 4% too.
+That profile of T1-long's writers is flat:
+
+| Part of the writers | % |
+|---|--:|
+| The job's calls: decoding, cells, its own code, the window's row and encoding | 35 |
+| Loading records, cells and rows ahead, which waits for memory | 15 |
+| Committing, numbering and framing | 15 |
+| Kafka's client and the kernel | 9 |
+| Parsing, sorting and beginning calls | 9 |
+| Closings and later stages | 6 |
+| Upkeep, and all else | 11 |
+
+No part is large enough. All that the prototype does better comes to about an eighth of an event, and compilers and coordinators to another seventh. Twice Flink needs most of both.
+Three times needs another way to hold state, since each event now loads 1 KiB from memory and copies it three times.
+The default partitioning and closings have [an entry of their own](agendas-in-blocks.md).
