@@ -129,5 +129,5 @@ That profile of T1-long's writers is flat:
 | Upkeep, and all else | 11 |
 
 No part is large enough. All that the prototype does better comes to about an eighth of an event, and compilers and coordinators to another seventh. Twice Flink needs most of both.
-Three times needs another way to hold state, since each event now loads 1 KiB from memory and copies it three times.
+Three times needs another way to hold state, since each event now copies a cell of 1 KiB three times, and many first wait for it to come from memory.
 The default partitioning and closings have [an entry of their own](agendas-in-blocks.md).
