@@ -28,6 +28,16 @@ The copiers have seeds of their own, with no job around them. The first thousand
 - A search waited for ever for an end that a loss had taken back.
 - In a compacted topic only the last copy is compared, which hid a gap that a loss had left.
 
+Later seeds found three more. A batch that was found after a lost answer left no landmark. A copy log that went back to before a growth had the scan assume too few partitions.
+And two rivals could overtake each other for a minute, so the wait before a claim now doubles. Reading the code showed that a restore which adopts the former job's sink would have gone on trimming it.
+
 A broker remembers a producer from its latest *timestamp*, so a batch of old events may be forgotten at once. Such a batch is never sent again after a lost answer. The copier starts afresh instead, and its fence has the present time.
 
 Flink commits a group's offsets in the background, and a failure is only logged. The example therefore takes them from the savepoint.
+
+## Checks
+
+- The last 3,000 seeds of the copiers passed, and they find all twelve planted faults. One was at first missed in 1,000 seeds: a claim that forgets an earlier holder. It needs a claimant that dies before its fence, which is now a fault of its own.
+- `examples/cut-over/run` counted each of 202,068 payments once, 41,312 of them by Flink. Output waited for 65 s on four busy cores, most of that for the start of Java processes.
+- Two fault scripts take an adopted sink through kills, pauses, moves, an upgrade, a resize, restores, refused records and deleted output on stock brokers. Losses have been tried only in the simulator.
+- `chaos` kept every promise through twelve faults, one at a time, at 150 events a second. A run with three at once and 1,000 a second, on starved cores, fell five minutes behind and was ended before its check.
