@@ -60,6 +60,13 @@ public final class FormatRaiser {
     private boolean mayBeOlder(Member member) {
         Heartbeat heartbeat = member.heartbeat();
         return Math.min(heartbeat.format(), heartbeat.coordinatorsFormat()) < Formats.NEWEST
-                && (roster.isAlive(member) || !member.holdings().isEmpty());
+                && (roster.isAlive(member) || !member.holdings().isEmpty() || mayStartAgain(member));
+    }
+
+    /// An evicted writer's process may well be running, and need some time to start the next one.
+    private boolean mayStartAgain(Member member) {
+        return roster.isLatelyDoomed(member)
+                && !member.heartbeat().leaving()
+                && member.equals(roster.find(member.slot()));
     }
 }

@@ -94,6 +94,19 @@ class FormatRaiserTest {
     }
 
     @Test
+    void itWaitsAMinuteForAnOldWorkerThatHasBeenEvicted() {
+        rig.writer("w1").format = Formats.OLDEST_PEER;
+        rig.run(AMPLE_MS);
+        rig.writer("w1").running = false;
+        rig.run(30_000);
+        assertThat(rig.records(LedgerRecord.Evicted.class)).isNotEmpty();
+        assertRaised(false);
+
+        rig.run(30_000 + AMPLE_MS);
+        assertRaised(true);
+    }
+
+    @Test
     void theNewestRulesFollowInOneVersionAfterAPendingUpgradeAndLaterOnesKeepThem() {
         rig.writer("w1").format = Formats.OLDEST_PEER;
         rig.run(AMPLE_MS);
