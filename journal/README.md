@@ -241,3 +241,4 @@ These entries hold methods and findings more than choices.
 | [Shared files](shared-files.md) | A standby counts on its owner's files, and starts again from them when it lacks an eighth. |
 | [Returning disks](returning-disks.md) | The leader waits for a stopped worker or a lost rack, and gives it the same bins. |
 | [A tenth of the size](a-tenth-of-the-size.md) | Where the time goes with 48 workers, beside 0.6.0 on the same machines. |
+| [A shorter way for alerts](relay.md) | A few exchange records ride with the frontier reports. Direct frontiers gain little more, and are hard to make safe. |

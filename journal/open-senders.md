@@ -48,8 +48,12 @@ The last row is what the offsets in marks gain by themselves. The fence now fetc
 
 **The later scan still grows with the exchanges' traffic.** It reads what all writers have sent since the mark, which is one to five seconds' worth. No sink of the lane waits for it, and with a trusted standby nothing but marks and rejections does.
 Finding one writer's last records needs an index that Kafka lacks. Its `DescribeProducers` gives a producer's last sequence and time in a partition. With counts and digests in the frontier reports, most partitions could then be skipped. That was not built.
+It would also need the leader to keep each bin's last position, and this scan would have to stay for a takeover under a new leader. Following a chain of the writer's own batches was rejected by reasoning, since it takes a trip for each.
+[Relayed records](relay.md) are stored twice, so they add to the scan.
 
-A lane still stops once 4 MiB wait for one exchange partition, and its marks and checkpoints wait for the exchanges. A successor whose withheld records outgrow their budget loads its bins again when it may send them.
+Among 48 workers the scan ended 30 to 530 ms after that of the sinks. Three takers recorded up to six scans, because tenures begin a few in each turn and each group was scanned for itself. They now wait for each other. That was not timed.
+
+A lane that has sinks stopped once 4 MiB waited for one exchange partition, and now goes on until its share of the heap is used up. Its marks and checkpoints wait for the exchanges. A successor whose withheld records outgrow their budget loads its bins again when it may send them.
 
 ## Checks
 
@@ -59,6 +63,9 @@ The protocol's own timing still moved four seeds that pinned open bugs, and each
 With sending early too, 1,100 seeds among slow trios passed, as did 1,200 ordinary ones, 150 more with losses, and 60 whole runs among slow trios.
 Two runs of `chaos`, with 32 faults in all, kept every promise. Their four cores were starved, so that a worker took over 20 s to start, and some scores waited 30 to 42 s. In the shorter run, the phases' log shows the time going to loads and replays.
 Its median wait was 1.9 s and its worst 30 s. The same faults cost 0.6.0 2.0 s and 12 s a few minutes later. One run each on such a machine cannot tell them apart, so that comparison has to be made again.
+
+A third run on four shared cores, with twelve faults of workers only, had waits of up to 59 s. A killed worker needed about 25 s to start again, so one or two workers had all bins, and their code was not yet compiled.
+Fences took under a second, and the sinks' scans up to 5 s. The replays that followed took 8 to 22 s.
 
 Thirteen planted faults remove one rule each, and the first 120 seeds among slow trios find them all. One was at first missed in 250 seeds: counting a release's exchange records before they are delivered.
 It needs the old owner to die with records still queued, so faults now also strike a writer that has just become an open sender.
