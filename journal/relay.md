@@ -66,7 +66,7 @@ With the relay, 260 ordinary seeds passed, as did 189 of 190 among slow trios, 1
 The one failure was a loss that had nothing to do with the relay. A handoff in an exchange that had had no frontier agreed on the time 0, which the owner took for no agreement. It then reported frontiers past its tenure's end. `FirstHandoffTest` has the scene.
 
 `sim/mutate 40 4 Relay: 500000000` plants nine faults, and those seeds find six. They miss the three in which an evicted writer's record is relayed, a deposed leader's counts, or a new term trusts an old one's.
-`RelayedRecordsTest` and `RelayTest` find those, and one more in which a record from before a rollback counts. A run of `chaos` with twelve faults of leaders, links and workers kept every promise.
+The scenes of `RelayTest` find the first two, and one more in which a record from before a rollback counts. `RelayedRecordsTest` finds the third. A run of `chaos` with twelve faults of leaders, links and workers kept every promise.
 
 The first rolling upgrade from 0.6.0 under the outside check failed, though not in its output. The last old worker was cut off and evicted, the format rose three seconds later, and that worker stopped when it came back.
-An evicted old worker now holds the format for a minute, unless it is replaced.
+An evicted old worker now holds the format for a minute, unless it is replaced. The same run, `experiments/outside-check/relay/run.py` with `71 --sick --partitioning java --rounds 12 --old`, then kept every promise.

@@ -83,6 +83,23 @@ class RelayTest {
     }
 
     @Test
+    void anEvictedWriterThatHasNotHeardOfThatGetsNothingRelayed() {
+        Machine zombie = scene.cluster.workers().getFirst().machine();
+        scene.cluster.addWorker();
+        scene.pass(10);
+        var _ = scene.world.network().cut((from, to) -> to.equals(zombie) && !from.equals(scene.source));
+        zombie.pause();
+        scene.pass(5);
+        zombie.resume();
+
+        scene.send("k", "a");
+        scene.pass(3);
+
+        assertThat(records().stream().filter(RelayTest::isRelayed)).hasSize(1);
+        assertThat(scene.output()).containsExactly("a 1");
+    }
+
+    @Test
     void aDeposedLeadersRecordDoesNotCount() {
         scene.send("k", "a");
         scene.pass(2);
