@@ -80,7 +80,9 @@ row. *Correctness* marks a choice that was made for right results and not for sp
 |---|---|---|
 | [Events per CPU-second](throughput.md) | Prefetching, the Vector API, strides and compiling late | Prefetching took an event from 3,280 to 2,340 ns. The second round gave 1.8 times in all, which was 1.6 times Flink. A later run on eight cores was only level with it. |
 | [The event's path](event-path.md) | Better foresight of memory, and no new layout or fusing | About a quarter less in the harness, and 13% more events per CPU-second in one pair of T1-long runs. Three times Flink was not reached. |
-| [Blocks, links and sweeps](blocks-and-links.md) | One door for input, a class for each operator, and a backlog run bin by bin | 1.41 to 1.46 times 0.6.0's events per CPU-second in T1-long, side by side. |
+| [Blocks, links and sweeps](blocks-and-links.md) | One door for input, a class for each operator, and a backlog run bin by bin | 1.41 to 1.46 times 0.6.0's events per CPU-second in T1-long, side by side. It is 1.4 to 1.8 times Flink's. |
+| [Agendas and closings in blocks](agendas-in-blocks.md) | One call for all inputs, and a queue of bytes for events that wait in order | A waiting event costs 10% to 27% less in a harness, and a window about 5%. |
+| [What a quiet writer costs](quiet-writers.md) | Compiled code in huge pages | 34.5 µs an event against 39.5, in one run. The aim was 15. |
 | [A codebook's layout](codebook-layout.md) | Two signals to an `int` | A search took 218 ns against 367. [The Vector API](throughput.md#kept) is now used where the JVM has it. |
 | [How state is held](state-backend.md) | Cells in pages, and runs in shards | No rival was built here. See the next row. |
 | [Our files or RocksDB](rocksdb.md) | Our files | 1.5 times the events per CPU-second in memory, and nearly 4 times beyond the cache. |
