@@ -66,6 +66,8 @@ Its median wait was 1.9 s and its worst 30 s. The same faults cost 0.6.0 2.0 s a
 
 A third run on four shared cores, with twelve faults of workers only, had waits of up to 59 s. A killed worker needed about 25 s to start again, so one or two workers had all bins, and their code was not yet compiled.
 Fences took under a second, and the sinks' scans up to 5 s. The replays that followed took 8 to 22 s.
+The same seed then cost 0.6.0 up to 75 s (median 28), and this release 48 s (median 33), on a machine that was fuller still. So starved cores cost both releases about as much, as far as such runs can tell.
+A killed worker that seemed to be evicted only after 9 s was not seen again. One fault did look like that, but `chaos` prints a fault before it waits for the moment to strike, and the leader had missed heartbeats for only 1.5 s.
 
 Thirteen planted faults remove one rule each, and the first 120 seeds among slow trios find them all. One was at first missed in 250 seeds: counting a release's exchange records before they are delivered.
 It needs the old owner to die with records still queued, so faults now also strike a writer that has just become an open sender.

@@ -43,6 +43,9 @@ Fetching without a rest gains under a millisecond, and was not timed for a busy 
 |---|---|---|---|---|
 | Alerts, p50; p99 | 103; 134 | **91; 118** | 93; 123 | 84; 118 |
 
+**On 48 machines,** one run at 77db9344 had alerts of 71 ms, and 142 at p99, where one at 8a891422 had 99 and 283. The exchanges took a fifth of the appends.
+Scores also went from 42 and 123 to 35 and 94, and much else had changed, so the relay does not get all the credit.
+
 **The targets are still missed.** A typical alert takes twice as long as a score, and its p99 is 1.5 to 1.8 times the scores'. W1 and P1 have not been run with the relay.
 What is left is one trip, and the wait for the slowest lane, which the job's order demands. W1's p99 is set by its kill, which only hedging would shorten.
 
