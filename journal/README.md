@@ -244,3 +244,4 @@ These entries hold methods and findings more than choices.
 | [Returning disks](returning-disks.md) | The leader waits for a stopped worker or a lost rack, and gives it the same bins. |
 | [A tenth of the size](a-tenth-of-the-size.md) | Where the time goes with 48 workers, beside 0.6.0 on the same machines. |
 | [A shorter way for alerts](relay.md) | A few exchange records ride with the frontier reports. Direct frontiers gain little more, and are hard to make safe. |
+| [Going on without a slow follower](slow-followers.md) | A leader compares its two followers, and Kafka takes the slow one out of the in-sync set. |
