@@ -34,6 +34,8 @@ final class Relief {
 
     /// A closing holds up the events whose timers are due. That is no overload unless it lasts for so many reports.
     private static final int CLOSING_REPORTS = 5 * Gauge.SECOND;
+    /// Nor is it while the thread is denied this share of its time, as when a neighbour takes its core for a moment.
+    private static final double CROWDED = 0.2;
 
     /// Events that take this share of a thread are about to queue, though they may not be late yet.
     private static final double SATURATED = 0.85;
@@ -63,7 +65,8 @@ final class Relief {
         if (gauge.isInSurge() && gauge.share(3, Effort::eventsUs) >= Vitals.BUSY && gauge.load() > SATURATED) {
             return true;
         }
-        if (gauge.isInClosing() && gauge.busyReports() < CLOSING_REPORTS) {
+        boolean mayPass = gauge.isInClosing() || gauge.share(gauge.busyReports(), Effort::deniedUs) > CROWDED;
+        if (mayPass && gauge.busyReports() < CLOSING_REPORTS) {
             return false;
         }
         // It is only making up for a lone pause.

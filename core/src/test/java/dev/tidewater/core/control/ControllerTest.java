@@ -40,6 +40,18 @@ class ControllerTest {
     }
 
     @Test
+    void aNeighbourThatTakesHalfItsCoreMovesBinsOnlyIfThatLasts() {
+        scale(first, 1.3);
+        fleet.run(5_000);
+        first.slowdown = 1.8;
+        first.pauseMs = 3;
+        fleet.run(4_000);
+        assertThat(fleet.remedies).isEmpty();
+        fleet.run(2_000);
+        assertThat(first.demand()).isLessThan(0.7);
+    }
+
+    @Test
     void withoutTheAutopilotItKeepsItsBinsAndIsNotTakenToBeSlow() {
         fleet.hasAutopilot = false;
         scale(first, 4);
