@@ -218,6 +218,8 @@ These entries hold methods and findings more than choices.
 | [Large failures](large-failures.md) | Closed links shorten an election, and small busy bins are stored sooner. |
 | [Slow workers](slow-workers.md) | An owner is compared with its own standbys, and loses its bins to them. |
 | [One controller for hot and slow workers](controller.md) | It replaces demotion and the autopilot's rebalancing, tells hot from slow by an event's cost, and hands the excess to standbys. |
+| [Early reports](early-reports.md) | A thread at its limit reports every 40 ms, and releases its bins where it stands. |
+| [Forecasts and pins](forecasts.md) | Bins move before the hour that would make their owner hot, unless an operator has placed them. |
 | [The baseline](baseline.md) | Later commits against the first whole version: M1's p99 with the move halved, and T1 rose 1.9 times. |
 | [What the declared rules cost together](cost-of-declared-rules.md) | A backlog goes 1.36 times as fast as in 0.4.0. |
 | [The first speed work, timed whole](first-speed-work.md) | Vehicles' windows come a third sooner. A backlog shows no gain. |

@@ -89,7 +89,9 @@ The hot ones had a loop in the model, so that events took 36% of a thread. 0.6.0
 The outputs of the first row and of the last four were all right. **Those of the second and third were not checked,** because a time limit ended each run during its check. A surge with two workers on other cores did pass it.
 Each surge took one plan, and no handoff fell back. No worker that was slowed ten times was evicted, and each that was slowed forty times was. Whether any bin went back was not counted. The two waits of 4.5 s were not traced.
 
-### What stands in the way
+### What stood in the way
+
+[Early reports](early-reports.md) took up the first and the third of these, and have the later figures.
 
 - **A surge is seen only once it has begun to queue.** Three reports take 600 ms, and the handoff waits behind the owner's backlog. In the two traced runs, a turn's first two seconds had a p99 of 218 to 347 ms, and most later ones 22 to 50.
   So 50 ms throughout needs the bins to move before the load does, from a forecast, or standbys that send when the owner is late.
@@ -97,7 +99,7 @@ Each surge took one plan, and no handoff fell back. No worker that was slowed te
 - **A slow owner has to release.** It reads the assignment, appends the handoff's record, comes to it and waits for its acknowledgements, all at a tenth of its speed. Releasing where it stands as soon as it is demoted was not tried.
 - **Standbys go cold above a third of a thread,** unless the machine has a core to spare, and above half in any case. Four simulated workers with 2.16 threads of work in all had a longest wait of 992 ms in a rush hour, against under 400 with 1.89.
 
-The autopilot therefore stays off for new jobs. It has no pins yet either.
+The autopilot therefore stayed off for new jobs.
 
 A job of 0.6.0 with three workers was upgraded one node at a time under load, the coordinator first. The new leader relieved a worker of 0.6.0 that was slowed forty times, and every output was right.
 Such a worker does not say where its time goes, so it is judged by its delays and pauses alone, and can still be demoted for being hot.

@@ -64,9 +64,9 @@ public final class ClusterState {
     private final List<JobVersion> upgrades = new ArrayList<>();
     private final List<Logbook.Accepted> acceptances = new ArrayList<>();
     private ClusterRecord.Claim leader = new ClusterRecord.Claim(0, "", -1);
-    /// The autopilot relieves a hot worker in about a second. It is off at first, since it may move bins that operators
-    /// have placed by hand. Turn it on where a worker may be offered more than it can do.
-    /// See `journal/controller.md`.
+    /// The autopilot relieves a hot worker in half a second. It is off at first, since it has yet to meet its own
+    /// targets for latency. Turn it on where a worker may be offered more than it can do.
+    /// See `journal/early-reports.md`.
     private boolean autopilot;
 
     private Pins pins = new Pins(List.of());
