@@ -50,14 +50,14 @@ Every output of every run passed `verify`. The earlier figures are from another 
 The rush hour has the shape of `bench M6`, in which the other lanes get less, but turns of 20 s and not 30. The earlier 116 to 171 ms had the other lanes at their full load, so they do not compare.
 No plan was made in eight seconds of even load, and no bin moved twice. Every worker that was slowed 40 times was evicted, and two of the six that were slowed 10 times.
 
-An earlier comparison in turn, with four set-ups of eight processors, lacked the last three rules, and said little. The host stole up to 14%, so two of its runs were calibrated to too low a rate.
+An earlier comparison in turn, with four set-ups of eight processors, told a surge by all items and lacked the last two rules. It said little. The host stole up to 14%, so two of its runs were calibrated to too low a rate.
 In the third, with all four lanes tripled in turn, the new code was no better: its turns had a p99 of 150 to 605 ms, against 162 to 227. Own bins and standbys then ask for 4.3 of the four threads.
 
 ### What stands in the way
 
 - **Seeing a surge takes 200 to 330 ms,** and scores are about 100 ms late by then. Three looks after the first are the least that gives a pace.
 - **The handoff takes 50 to 380 ms,** in which its bins send nothing. It was longest with one lane tripled, when the takers are busiest. Its parts were not traced.
-- **One plan does not end a tripled lane's overload.** A last step began after 1.6, 4.4 and 3.1 s, although scores waited under 80 ms from 1.2 s on. The simulator shows a second plan too, so early reports probably understate the load.
+- **One plan does not end a tripled lane's overload.** A last step began after 1.6, 4.4 and 3.1 s, although scores waited under 60 ms again at 1.2 s. The simulator shows a second plan too, so early reports probably understate the load.
 - **Alerts wait 100 to 170 ms longer than scores** in that surge. A later stage on a full thread still gets only a tenth of it, and more was not tried.
 - **A worker that is slowed 10 times may be waited for, and then evicted anyway.** That was the run of 1.48 s.
 
