@@ -10,6 +10,7 @@ import com.google.protobuf.Message;
 import dev.tidewater.api.Nesting;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Modifier;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -31,9 +32,25 @@ public final class ShownJson {
 
     private ShownJson() {}
 
+    /// Shows a job's value. Its loader may have copies of Avro and Protobuf, and then of this class too.
+    public static String inJob(ClassLoader loader, Object value) {
+        try {
+            return (String) Class.forName(ShownJson.class.getName(), true, loader)
+                    .getMethod("of", Object.class)
+                    .invoke(null, value);
+        } catch (InvocationTargetException e) {
+            if (e.getCause() instanceof Error error) {
+                throw error;
+            }
+            throw new IllegalArgumentException(String.valueOf(e.getCause()), e);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError(e.getMessage(), e);
+        }
+    }
+
     /// Throws [IllegalArgumentException] if the value contains itself.
-    public static JsonNode of(@Nullable Object value) {
-        return of(value, 0);
+    public static String of(Object value) {
+        return of(value, 0).toString();
     }
 
     private static JsonNode of(@Nullable Object value, int depth) {

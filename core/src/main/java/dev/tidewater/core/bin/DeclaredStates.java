@@ -26,6 +26,7 @@ final class DeclaredStates {
     private static final int MOST_SHOWN = 100;
 
     private final Node.Keyed node;
+    private final ClassLoader loader;
     private final State[] states;
     /// The same, and a null. A search that ends at that is far shorter in machine code than one which counts.
     private final @Nullable State[] declared;
@@ -34,6 +35,7 @@ final class DeclaredStates {
 
     DeclaredStates(Graph graph, Node.Keyed node) {
         this.node = node;
+        this.loader = graph.loader();
         this.states = node.function().states().toArray(State[]::new);
         this.declared = Arrays.copyOf(states, states.length + 1);
         this.stateNumbers = Arrays.stream(states)
@@ -103,9 +105,9 @@ final class DeclaredStates {
     }
 
     /// A collection that does not end is no input, so nothing would keep it from restarting the worker each time.
-    private static String textOf(Object value) {
+    private String textOf(Object value) {
         StringBuilder text = new StringBuilder();
-        Throwable thrown = Guard.runToShow(SHOWING_TIME, () -> text.append(ShownJson.of(value)));
+        Throwable thrown = Guard.runToShow(SHOWING_TIME, () -> text.append(ShownJson.inJob(loader, value)));
         if (thrown != null) {
             throw new IllegalStateException(
                     "a value cannot be shown: " + new Failure(Failure.Kind.CERTAIN, thrown).reason());

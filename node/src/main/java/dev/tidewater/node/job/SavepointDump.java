@@ -2,6 +2,7 @@ package dev.tidewater.node.job;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.util.RawValue;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.ListState;
@@ -232,11 +233,12 @@ public final class SavepointDump {
     private void put(Map<String, @Nullable Object> line, String field, Slice bytes, @Nullable Codec<?> codec) {
         if (codec != null && !bytes.isNull()) {
             try {
-                JobEnvironment.callWith(requireNonNull(layout).graph().loader(), () -> {
+                ClassLoader loader = requireNonNull(layout).graph().loader();
+                JobEnvironment.callWith(loader, () -> {
                     Object value = Codecs.decode(codec, bytes.toArray());
                     line.put(field, textOf(value));
                     if (field.equals("value")) {
-                        line.put("valueJson", ShownJson.of(value));
+                        line.put("valueJson", new RawValue(ShownJson.inJob(loader, value)));
                     }
                     return value;
                 });

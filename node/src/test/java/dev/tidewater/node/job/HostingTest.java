@@ -9,6 +9,7 @@ import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.api.graph.JsonUses;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.api.json.ShownJson;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.testing.KnownBug;
@@ -189,6 +190,17 @@ class HostingTest {
         assertThat(survey.openCallers()).singleElement().asString().contains("CuriousJob");
         assertThat(survey.shadowing()).isPresent();
         assertThat(uses.byClass()).isNotEmpty();
+    }
+
+    @Test
+    void aMessageOfTheJobsOwnProtobufIsShownByItsSchema() throws ReflectiveOperationException {
+        ClassLoader loader =
+                JobCode.fromJar(jarWithJackson, "the jar", Hosting.USUAL).loader();
+        Class<?> own = loader.loadClass("com.google.protobuf.Int64Value");
+
+        assertThat(own.getClassLoader()).isSameAs(loader);
+        assertThat(ShownJson.inJob(loader, own.getMethod("of", long.class).invoke(null, 7L)))
+                .isEqualTo("{\"value\":7}");
     }
 
     private static JobCode load(Hosting hosting) {
