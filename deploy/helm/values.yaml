@@ -16,7 +16,10 @@ tlsSecret: ""
 # For a role that gives access to the store.
 serviceAccountName: default
 
-# Further arguments for `tidewater create`, such as ["--from=s3://backups/monday", "--scratch=/data"].
+# Each install and upgrade runs `tidewater apply`, with these further arguments, such as ["--same-meaning=trips/last"].
+applyArguments: []
+
+# With these, an install runs `tidewater create` in its place, such as ["--from=s3://backups/monday", "--scratch=/data"].
 createArguments: []
 
 coordinators:

@@ -1,14 +1,17 @@
 package dev.tidewater.cli;
 
+import dev.tidewater.node.Cluster;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.ConfigFile;
 import dev.tidewater.node.config.JavaOptions;
+import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.job.JobCreation;
 import dev.tidewater.node.job.JobRecord;
 import dev.tidewater.node.job.JobRestore;
 import dev.tidewater.node.job.RestoreRequest;
 import dev.tidewater.tools.Shard;
 import java.nio.file.Path;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,7 +42,7 @@ final class CreateCommand extends Action {
         RestoreRequest request = restore.request(this, parse("--shard", shard, Shard::parse), config.resolve("."))
                 .orElse(null);
         if (request == null) {
-            say(isReady(JobCreation.ensure(config, progress()::println)));
+            say(finish(JobCreation.ensure(config, progress()::println), config));
             return;
         }
         try (JobRestore from = JobRestore.open(request)) {
@@ -50,12 +53,16 @@ final class CreateCommand extends Action {
                 return;
             }
             say(from.ensure(config, progress()::println)
-                    .map(CreateCommand::isReady)
+                    .map(job -> finish(job, config))
                     .orElse("Shard " + shard + " is done. Shard 0 creates the job."));
         }
     }
 
-    private static String isReady(JobRecord job) {
+    /// Stores the job's jar, for nodes that are given another, and says that the job is ready.
+    static String finish(JobRecord job, Config config) {
+        new Cluster(config.with(Map.of(Setting.JOB_NAME.name(), job.name())))
+                .versions()
+                .storeFirstJar();
         return "Job %s is ready, with %s.".formatted(job.name(), job.spec());
     }
 }

@@ -71,6 +71,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             BenchCommand.class,
             ChaosCommand.class,
             CreateCommand.class,
+            ApplyCommand.class,
             ForegroundCommand.Worker.class,
             ForegroundCommand.Coordinator.class,
             ForegroundCommand.Broker.class,

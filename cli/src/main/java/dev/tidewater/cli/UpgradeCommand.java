@@ -1,27 +1,19 @@
 package dev.tidewater.cli;
 
-import dev.tidewater.api.graph.Wiring;
 import dev.tidewater.core.coordinator.view.StatusView.UpgradesView;
 import dev.tidewater.core.model.JobVersion;
-import dev.tidewater.core.model.UsersText;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.ClusterOptions;
 import dev.tidewater.node.Operator;
-import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.job.Consent;
-import dev.tidewater.node.job.JobExtension;
 import dev.tidewater.node.job.VersionStore;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,8 +27,6 @@ import picocli.CommandLine.Option;
             "Earlier input keeps its version, also when it is replayed. A version that does not fit the state is refused."
         })
 final class UpgradeCommand extends Action {
-    private static final Duration POLL = Duration.ofMillis(200);
-
     @Mixin
     final ClusterOptions where = new ClusterOptions();
 
@@ -105,43 +95,14 @@ final class UpgradeCommand extends Action {
         VersionStore versions = cluster.versions();
         VersionStore.Draft draft = versions.draft(
                 upgrades,
-                readJar(),
+                Upgrading.read(jar),
                 changed(versions.newest(upgrades.versions())),
                 new Consent(sameMeaning, revived, droppedState),
                 atMs == 0 ? System.currentTimeMillis() : atMs);
-        int number = JobVersion.FIRST + upgrades.versions().size() + 1;
-        say("Version %d fits the state: code %s, parameters %s."
-                .formatted(
-                        number,
-                        draft.recipe().fingerprint(),
-                        UsersText.line(draft.recipe().params().toString())));
-        draft.change().inWords().forEach(phrase -> say("It " + phrase + "."));
-        Wiring wiring = draft.change().next().wiring();
-        int known = cluster.layout().revision();
-        if (wiring.revision() > known) {
-            say("For that, coordinators start again and workers reload their bins, so output pauses as in a takeover.");
-        }
+        Upgrading upgrading = new Upgrading(cluster, upgrades, draft, this::say);
+        upgrading.describe();
         if (!dryRun) {
-            cluster.registerSinksOf(draft.change().next());
-            String id = draft.store();
-            Consumer<String> onDelay = reason -> say("Waiting: " + reason);
-            if (wiring.revision() > known) {
-                operator.rewire(known, onDelay); // The job has to be running before it is extended.
-                JobExtension.make(cluster.job(), cluster.layout(), wiring, cluster.kafka(), this::say);
-            }
-            if (wiring.revision() > operator.describe().wiring()) {
-                operator.rewire(wiring.revision(), onDelay);
-            }
-            JobVersion version = operator.upgrade(number, id, atMs);
-            say(wait ? inWords(await(operator)) : "It takes over at " + Times.text(version.fromMs()) + ".");
-        }
-    }
-
-    private byte @Nullable [] readJar() {
-        try {
-            return jar == null ? null : Files.readAllBytes(jar);
-        } catch (IOException e) {
-            throw new UserError("Cannot read the jar: " + e, e);
+            upgrading.finish(atMs, wait);
         }
     }
 
@@ -154,16 +115,6 @@ final class UpgradeCommand extends Action {
         }
         all.putAll(params);
         return all;
-    }
-
-    private static UpgradesView await(Operator operator) {
-        while (true) {
-            UpgradesView view = operator.status().upgrades();
-            if (view.lanesPending() == 0 && System.currentTimeMillis() >= view.latestMs()) {
-                return view;
-            }
-            Waits.sleep(POLL);
-        }
     }
 
     /// Where the newest upgrade stands. There must be one.

@@ -18,6 +18,7 @@ import dev.tidewater.node.local.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -158,7 +159,12 @@ class OwnJobTest {
         tidewater("move", "0-1", "--stage", "2", "--to", "worker-2", "--wait");
         tidewater("undrain", "worker-1");
 
-        tidewater("upgrade", "--job", jar("second", "\"first\"", "\"second\""));
+        // From here on, nodes and commands that start find only the second jar, as in a new image.
+        Path image = dir.resolve("cluster/job.jar");
+        Files.copy(Path.of(jar("second", "\"first\"", "\"second\"")), image, StandardCopyOption.REPLACE_EXISTING);
+        assertThat(apply("--dry-run")).contains("Version 2 fits");
+        assertThat(apply()).contains("It takes over at");
+        assertThat(apply()).contains("nothing changes");
         long fromMs = versions().getLast().fromMs();
         await(status -> status.exchanges().getFirst().frontierMs() > fromMs + 1_000);
         local.kill("worker-2");
@@ -265,6 +271,14 @@ class OwnJobTest {
     private String tidewater(String... words) {
         Run run = attempt(words);
         assertThat(run.status()).as("%s gave %s", List.of(words), run).isZero();
+        return run.out();
+    }
+
+    private String apply(String... options) {
+        Run run = Run.of(Stream.concat(
+                        Stream.of("apply", "--config=" + dir.resolve("cluster/tidewater.conf")), Stream.of(options))
+                .toArray(String[]::new));
+        assertThat(run.status()).as("apply gave %s", run).isZero();
         return run.out();
     }
 

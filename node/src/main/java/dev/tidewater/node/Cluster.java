@@ -16,6 +16,7 @@ import dev.tidewater.node.config.Token;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.http.ApiClient;
 import dev.tidewater.node.job.ClaimedStore;
+import dev.tidewater.node.job.FirstCode;
 import dev.tidewater.node.job.JobCode;
 import dev.tidewater.node.job.JobRecord;
 import dev.tidewater.node.job.MigrationGate;
@@ -31,7 +32,6 @@ import dev.tidewater.state.format.StoreFile;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -171,6 +171,24 @@ public final class Cluster {
         }
     }
 
+    /// The job's record, once Kafka answers. It is empty if the job has yet to be created.
+    public Optional<JobRecord> findJob() {
+        return Retries.untilKafkaAnswers(connection(), _ -> {
+            try {
+                return Optional.of(job());
+            } catch (NoSuchJob _) {
+                return Optional.empty();
+            }
+        });
+    }
+
+    /// Whether any coordinator has led the job. Until then it has only its first version.
+    public boolean hasRun() {
+        try (Topics topics = Topics.open(kafka())) {
+            return topics.endOffsets(layout().clusterLedger().topic()).stream().anyMatch(end -> end > 0);
+        }
+    }
+
     /// Refuses a job that cannot run until it has been migrated.
     public void demandMigrated() {
         MigrationGate.check(job(), find().code, layout(), withDescription());
@@ -187,13 +205,13 @@ public final class Cluster {
             if (jars != null) {
                 Directory.delete(jars);
             }
-            Trial code = new Trial(JobCode.load(complete, jars));
+            Trial code = complete.find(Setting.JOB).isEmpty() ? null : new Trial(JobCode.load(complete, jars));
+            String name = code == null ? nameWithoutCode() : code.name();
             try (Topics topics = Topics.open(complete.kafka())) {
-                String name = code.name();
                 JobRecord job = JobRecord.read(topics, name).orElseThrow(() -> new NoSuchJob(name, complete.kafka()));
                 job = jars == null ? job : RestoredRecord.regain(job, complete, topics);
-                JobCode hosted = code.hosted(job);
-                Layout layout = job.layout(hosted, complete);
+                JobCode hosted = FirstCode.of(job, complete, code, jars);
+                Layout layout = job.firstLayout(hosted, complete);
                 SchemaFetcher schemas = new SchemaFetcher(job.store(complete), job.id(), this::findSchema);
                 schemas.serve(layout.graph(), JobVersion.FIRST_ID);
                 found = new Found(job, hosted, layout, job.bind(topics.pinned(), layout), schemas);
@@ -218,14 +236,16 @@ public final class Cluster {
         if (config.find(Setting.KAFKA).isPresent() || config.find(Setting.API).isEmpty()) {
             return config;
         }
-        Description told = operator().describe();
-        Map<String, String> missing = new HashMap<>(Map.of(Setting.KAFKA.name(), told.kafka));
-        if (config.find(Setting.JOB).isEmpty()) {
-            if (!told.fingerprint.equals(JobCode.BUILT_IN)) {
-                throw new UserError("This needs the code of the job '%s'. Add --set job=FILE.jar.".formatted(told.job));
-            }
-            missing.put(Setting.JOB.name(), told.job);
-        }
-        return config.with(missing);
+        return config.with(Map.of(Setting.KAFKA.name(), operator().describe().kafka));
+    }
+
+    /// A command may ask the API, but a node may be the one that has to answer.
+    private String nameWithoutCode() {
+        return config.find(Setting.JOB_NAME)
+                .or(() -> config.find(Setting.API)
+                        .filter(_ -> jars == null)
+                        .map(_ -> operator().describe().job))
+                .orElseThrow(() -> new UserError(
+                        "Set job to fleet or the job's .jar file, or job-name to an existing job's name."));
     }
 }

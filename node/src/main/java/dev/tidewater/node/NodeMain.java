@@ -8,6 +8,7 @@ import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Token;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.coordinator.CoordinatorNode;
+import dev.tidewater.node.job.FirstCode;
 import dev.tidewater.node.job.Hosting;
 import dev.tidewater.node.job.MigrationGate;
 import dev.tidewater.node.job.SeedCheck;
@@ -101,7 +102,7 @@ public final class NodeMain {
                     cluster.demandMigrated();
                     return cluster;
                 });
-            } catch (Cluster.NoSuchJob | MigrationGate.StoreAway e) {
+            } catch (Cluster.NoSuchJob | MigrationGate.StoreAway | FirstCode.NotAtHand e) {
                 if (!told) {
                     LOG.warn("Waiting: {}", e.getMessage());
                 }

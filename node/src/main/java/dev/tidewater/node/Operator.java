@@ -42,6 +42,11 @@ public final class Operator {
         return client.call(get("/api/status"), StatusView.class);
     }
 
+    /// Waits for a leader for as long as it takes.
+    public StatusView awaitStatus(Consumer<String> onDelay) {
+        return client.insist(get("/api/status"), StatusView.class, onDelay);
+    }
+
     /// The tenures that last, or with `history` all of them.
     public List<History.Span> owners(boolean history) {
         return List.of(client.call(get("/api/owners").with("history", history), History.Span[].class));

@@ -44,6 +44,8 @@ public final class Setting<T> {
             "the file's format");
 
     public static final Setting<String> JOB = of("job", Setting::job, null, "fleet, or the job's .jar file");
+    public static final Setting<String> JOB_NAME =
+            of("job-name", text -> text, null, "the job's name, in place of the one in its jar");
     public static final Setting<Integer> LANES =
             of("lanes", between(1, Sizes.MAX_LANES), "4", "partitions of each input topic");
     public static final Setting<Integer> BINS =
@@ -150,7 +152,7 @@ public final class Setting<T> {
             Set.of(JOB, STORE, STORE_ROUTE, TOKEN_FILE, TLS_CA, TLS_CERTIFICATE, TLS_KEY, DATA);
 
     private static final Set<Setting<?>> FIXED =
-            Set.of(JOB, LANES, BINS, EXCHANGE_LANES, EXCHANGE_BINS, DURABILITY, FENCING, STORE, KAFKA);
+            Set.of(JOB, JOB_NAME, LANES, BINS, EXCHANGE_LANES, EXCHANGE_BINS, DURABILITY, FENCING, STORE, KAFKA);
 
     private final String name;
     private final Function<String, T> parser;

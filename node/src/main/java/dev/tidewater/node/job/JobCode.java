@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
+import dev.tidewater.api.Params;
 import dev.tidewater.api.graph.CodecFlaws;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.HiddenFields;
@@ -25,6 +26,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.function.Supplier;
@@ -57,7 +59,11 @@ public record JobCode(
     public static JobCode load(Config config, @Nullable Path copies) {
         String job = config.get(Setting.JOB);
         Hosting.USUAL.install();
+        Optional<String> name = config.find(Setting.JOB_NAME);
         if (!isJar(job)) {
+            if (!name.orElse(job).equals(job)) {
+                throw new UserError("Only a job in a jar can be given another name by job-name.");
+            }
             return builtIn(job, Hosting.USUAL, Rules.NEWEST);
         }
         Path path = config.resolve(job);
@@ -67,7 +73,32 @@ public record JobCode(
         } catch (IOException e) {
             throw cannotLoad(path.toString(), e);
         }
-        return fromJar(jar, path.toString(), Hosting.USUAL);
+        JobCode code = fromJar(jar, path.toString(), Hosting.USUAL);
+        return name.map(code::named).orElse(code);
+    }
+
+    private record Renamed(String name, Job declared) implements Job {
+        @Override
+        public void define(Flow flow, Params params) {
+            declared.define(flow, params);
+        }
+    }
+
+    /// The same code as a job of this name.
+    JobCode named(String name) {
+        Job declared = declared();
+        return new JobCode(
+                declared.name().equals(name) ? declared : new Renamed(name, declared),
+                fingerprint,
+                hosting,
+                loader,
+                jar,
+                rules);
+    }
+
+    /// The job under the name that its code gives.
+    Job declared() {
+        return job instanceof Renamed renamed ? renamed.declared : job;
     }
 
     /// The same code with fields of its own, for another version of the job. A jar's static fields are new too,
@@ -76,10 +107,10 @@ public record JobCode(
         if (jar == null || wantedRules != rules || rules >= Rules.FOURTH) {
             return origin().load(hosting, wantedRules);
         }
-        ClassLoader classes = job.getClass().getClassLoader();
+        ClassLoader classes = declared().getClass().getClassLoader();
         Job another = JobEnvironment.callWith(
                 loader, () -> onlyJob(classes, jar.path().toString()));
-        return new JobCode(another, fingerprint, hosting, loader, jar, rules);
+        return new JobCode(another, fingerprint, hosting, loader, jar, rules).named(job.name());
     }
 
     /// Enough to load the code again. It holds none of a jar's classes.
@@ -87,7 +118,8 @@ public record JobCode(
         JobCode load(Hosting hosting, int rules) {
             return jar == null
                     ? builtIn(name, hosting, rules)
-                    : instantiate(jar, fingerprint, jar.path().toString(), hosting, rules);
+                    : instantiate(jar, fingerprint, jar.path().toString(), hosting, rules)
+                            .named(name);
         }
     }
 
@@ -200,7 +232,7 @@ public record JobCode(
     }
 
     /// Leaves out what build tools write about the build itself.
-    private static String fingerprint(Path jar) throws IOException {
+    static String fingerprint(Path jar) throws IOException {
         MessageDigest digest = sha256();
         try (ZipFile zip = new ZipFile(jar.toFile())) {
             for (ZipEntry entry :

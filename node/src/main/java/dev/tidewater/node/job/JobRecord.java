@@ -31,7 +31,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /// All that is settled when a job is created: the first record of the topic `NAME.job`. Replay gives the same output
-/// only with the same code and parameters, so a node that differs from the record does not start.
+/// only with the same code and parameters, so a node takes those from here, whatever its settings say.
 ///
 /// @param id tells this job from any other of the same name
 /// @param fingerprint see [JobCode]
@@ -325,11 +325,19 @@ public record JobRecord(
 
     /// The job's stages, once the code and the settings are found to agree with the record.
     public Layout layout(JobCode code, Config config) {
-        List<String> differences = differences(code, config);
+        return layoutUnless(differences(code, config), code);
+    }
+
+    /// The same with the job's [FirstCode], for settings that may name a later version's jar and parameters.
+    public Layout firstLayout(JobCode first, Config config) {
+        return layoutUnless(differencesInSetUp(config), first);
+    }
+
+    private Layout layoutUnless(List<String> differences, JobCode code) {
         if (!differences.isEmpty()) {
             throw new UserError(
                     ("The job '%s' was created otherwise: %s. Its state and output rest on how it was created,"
-                                    + " so go back to that. `tidewater upgrade` changes the code and parameters of a running job.")
+                                    + " so go back to that. `tidewater upgrade` or `apply` changes its code and parameters, and `resize` its lanes and bins.")
                             .formatted(name, String.join("; ", differences)));
         }
         return new Layout(wired(code.graph(params)), spec);
@@ -346,6 +354,12 @@ public record JobRecord(
                         .formatted(param, params.getOrDefault(param, "not given"), value));
             }
         });
+        found.addAll(differencesInSetUp(config));
+        return found;
+    }
+
+    private List<String> differencesInSetUp(Config config) {
+        List<String> found = new ArrayList<>();
         BiConsumer<Setting<?>, Object> compare = (setting, recorded) -> config.find(setting)
                 .filter(given -> !given.equals(recorded))
                 .ifPresent(_ -> found.add("%s was %s, and is now %s"

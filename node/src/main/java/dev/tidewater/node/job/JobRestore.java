@@ -104,6 +104,7 @@ public final class JobRestore implements AutoCloseable {
         }
         if (former != null) {
             former.dueRecipe().params().forEach((name, value) -> settings.put(Setting.PARAM_PREFIX + name, value));
+            former.givenName().ifPresent(name -> settings.put(Setting.JOB_NAME.name(), name));
         }
         for (String name : request.droppedParams()) {
             if (settings.remove(Setting.PARAM_PREFIX + name) == null) {

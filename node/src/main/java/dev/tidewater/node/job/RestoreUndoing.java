@@ -64,7 +64,7 @@ public record RestoreUndoing(Savepoint savepoint, SavedCode former, Config confi
                                 "this Kafka never had its job (if it has gone back past several restores, give an earlier savepoint)"));
         demandGoneBack(replaced);
         StoreClaim.demand(replaced.store(), replaced.id());
-        Layout layout = restored.layout(new Trial(JobCode.load(config)).hosted(restored), config);
+        Layout layout = restored.firstLayout(FirstCode.of(restored, config), config);
         try (CheckpointStore own = CheckpointStore.attach(restored.store(config));
                 CheckpointStore formers = CheckpointStore.attach(replaced.store())) {
             var _ = heirs(restored, layout);

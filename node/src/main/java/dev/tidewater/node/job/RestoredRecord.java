@@ -63,7 +63,7 @@ public final class RestoredRecord {
             return seen;
         }
         JobRecord job = copy.get().job;
-        Layout layout = new Layout(new Trial(JobCode.load(config)).hosted(job).graph(job.params()), job.spec());
+        Layout layout = new Layout(FirstCode.of(job, config).graph(job.params()), job.spec());
         LOG.warn("Kafka has lost the restore of the job '{}'. It gets its record and its topics back", job.name());
 
         TopicSetup setup = new TopicSetup(topics);

@@ -71,6 +71,11 @@ public final class SavedCode {
         return versions.hostingOf(dueRecipe());
     }
 
+    /// The setting `job-name`, if the job needs it.
+    Optional<String> givenName() {
+        return Optional.of(job.name()).filter(_ -> versions.isRenamed());
+    }
+
     JobRecord job() {
         return job;
     }

@@ -16,6 +16,19 @@ public final class Trial {
         tried = code;
     }
 
+    Trial(JobCode.Origin origin) {
+        this.origin = origin;
+    }
+
+    String fingerprint() {
+        return origin.fingerprint();
+    }
+
+    /// Lets the first load go, before other code is loaded in its place.
+    void discard() {
+        tried = null;
+    }
+
     public String name() {
         return origin.name();
     }

@@ -5,6 +5,7 @@ import dev.tidewater.node.config.UserError;
 import dev.tidewater.state.disk.DirectoryDisk;
 import dev.tidewater.state.format.Checksums;
 import dev.tidewater.state.store.CheckpointStore;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -15,15 +16,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// The store's jars and recipes, each named by its SHA-256. A node keeps a copy of each that it has read or written,
-/// and puts back those that the store loses. The name vouches for the bytes, so any node may. Thread-safe.
+/// The store's jars and recipes, each named by its SHA-256, and the job's first jar, named by its fingerprint. A node
+/// keeps a copy of each that it has read or written, and puts back those that the store loses. The name vouches for the
+/// bytes, so any node may. Thread-safe.
 final class VersionFiles {
     private static final Logger LOG = LoggerFactory.getLogger(VersionFiles.class);
     private static final String FOLDER = "versions";
+    private static final String FIRST = "first-";
     private static final Duration LIST_EVERY = Duration.ofSeconds(15);
     /// Wrong bytes show only to a reader, and jars are large.
     private static final int LISTS_PER_READ = 40;
@@ -42,6 +46,30 @@ final class VersionFiles {
         return Checksums.sha256(content);
     }
 
+    /// The job's record has only the fingerprint of its first jar.
+    static String nameOfFirst(String fingerprint) {
+        return FIRST + fingerprint.substring(fingerprint.indexOf(':') + 1);
+    }
+
+    private static boolean isNameOf(String name, byte[] content) throws IOException {
+        if (!name.startsWith(FIRST)) {
+            return nameOf(content).equals(name);
+        }
+        Path jar = Files.createTempFile("tidewater-", ".jar");
+        try {
+            return nameOfFirst(JobCode.fingerprint(Files.write(jar, content))).equals(name);
+        } catch (ZipException | EOFException | IllegalArgumentException _) {
+            return false;
+        } finally {
+            Files.delete(jar);
+        }
+    }
+
+    /// Takes a jar that is on this machine for its copy of the job's first, which [#mend] then stores.
+    void holdFirst(String fingerprint, Path jar) throws IOException {
+        copies.put(nameOfFirst(fingerprint), FileChannel.open(jar));
+    }
+
     /// Returns its name.
     String put(byte[] content) {
         String name = nameOf(content);
@@ -55,7 +83,7 @@ final class VersionFiles {
     }
 
     byte[] get(String name) {
-        if (!name.matches("[0-9a-f]{64}")) {
+        if (!name.matches("(" + FIRST + ")?[0-9a-f]{64}")) {
             throw new UserError("A version's id is 64 hexadecimal digits.");
         }
         byte[] content = copyOf(name);
@@ -64,12 +92,12 @@ final class VersionFiles {
         }
         try (CheckpointStore store = CheckpointStore.attach(url)) {
             content = store.get(FOLDER, name);
+            if (!isNameOf(name, content)) {
+                throw new UserError("%s/%s in the store %s is damaged. Put back the file that has this %s."
+                        .formatted(FOLDER, name, url, name.startsWith(FIRST) ? "fingerprint" : "SHA-256"));
+            }
         } catch (IOException e) {
             throw new UserError("Cannot read a version of the job from the store %s: %s".formatted(url, e), e);
-        }
-        if (!nameOf(content).equals(name)) {
-            throw new UserError("%s/%s in the store %s is damaged. Put back the file that has this SHA-256."
-                    .formatted(FOLDER, name, url));
         }
         keep(name, content);
         return content;
@@ -96,7 +124,7 @@ final class VersionFiles {
         try {
             byte[] content = new byte[Math.toIntExact(copy.size())];
             DirectoryDisk.readFully(copy, 0, content, content.length);
-            if (nameOf(content).equals(name)) {
+            if (isNameOf(name, content)) {
                 return content;
             }
             copy.close();
@@ -145,12 +173,15 @@ final class VersionFiles {
         try (CheckpointStore store = CheckpointStore.attach(url)) {
             List<String> listed = store.list(FOLDER);
             for (String name : copies.keySet()) {
-                if (!listed.contains(name)
-                        || (reads && !nameOf(store.get(FOLDER, name)).equals(name))) {
+                if (!listed.contains(name) || (reads && !isNameOf(name, store.get(FOLDER, name)))) {
                     byte[] content = copyOf(name);
                     if (content != null) {
                         store.put(FOLDER, name, out -> out.write(content));
-                        LOG.warn("{}/{} was corrupt or gone in the store, and has been put back", FOLDER, name);
+                        if (name.startsWith(FIRST) && !listed.contains(name)) {
+                            LOG.debug("The job's first jar has been stored");
+                        } else {
+                            LOG.warn("{}/{} was corrupt or gone in the store, and has been put back", FOLDER, name);
+                        }
                     }
                 }
             }

@@ -121,6 +121,33 @@ public final class VersionStore {
         return this;
     }
 
+    /// Gives the store the job's first jar unless it has it whole. See [FirstCode].
+    public void storeFirstJar() {
+        holdingFirstJar();
+        try {
+            files.mend(true);
+        } catch (IOException e) {
+            throw new UserError("Cannot write the job's jar to the store %s: %s".formatted(url, e), e);
+        }
+    }
+
+    /// Has [#guarded] look after the first jar too. Coordinators do, so that hundreds of workers need not.
+    public VersionStore holdingFirstJar() {
+        try {
+            if (firstCode.jar() != null) {
+                files.holdFirst(job.fingerprint(), firstCode.jar().path());
+            }
+            return this;
+        } catch (IOException e) {
+            throw JobCode.cannotLoad("the job's jar", e);
+        }
+    }
+
+    /// Whether the setting `job-name` gave the job its name.
+    boolean isRenamed() {
+        return !firstCode.declared().name().equals(job.name());
+    }
+
     /// The first version and these upgrades.
     public List<Listed> list(List<JobVersion> upgrades) {
         List<Listed> all = new ArrayList<>(List.of(new Listed(JobVersion.FIRST, 0, job.fingerprint(), job.params())));
@@ -335,7 +362,10 @@ public final class VersionStore {
 
     private JobCode load(byte[] jar, Hosting hosting, int rules) {
         try {
-            return JobCode.fromJar(JobJar.copyOf(new ByteArrayInputStream(jar), scratch), "the jar", hosting, rules);
+            JobCode code =
+                    JobCode.fromJar(JobJar.copyOf(new ByteArrayInputStream(jar), scratch), "the jar", hosting, rules);
+            // Another job's jar keeps its name, for which an upgrade is refused.
+            return code.job().name().equals(firstCode.declared().name()) ? code.named(job.name()) : code;
         } catch (IOException e) {
             throw JobCode.cannotLoad("the jar", e);
         }

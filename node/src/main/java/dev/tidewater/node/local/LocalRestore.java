@@ -24,7 +24,12 @@ import java.util.stream.Stream;
 /// describe the job are written only once its record has been, so a refusal leaves the directory's job as it was.
 final class LocalRestore implements AutoCloseable {
     private static final Set<String> OF_THE_JOB = Stream.of(
-                    Setting.JOB, Setting.LANES, Setting.BINS, Setting.EXCHANGE_LANES, Setting.EXCHANGE_BINS)
+                    Setting.JOB,
+                    Setting.JOB_NAME,
+                    Setting.LANES,
+                    Setting.BINS,
+                    Setting.EXCHANGE_LANES,
+                    Setting.EXCHANGE_BINS)
             .map(Setting::name)
             .collect(toSet());
 
@@ -81,6 +86,7 @@ final class LocalRestore implements AutoCloseable {
         String job = restore.firstJob(savedJar);
         JobRecord former = restore.undo(before.config(ALL), stopNodes);
         Map<String, String> settings = new HashMap<>(Map.of(Setting.JOB.name(), job));
+        before.config(ALL).find(Setting.JOB_NAME).ifPresent(name -> settings.put(Setting.JOB_NAME.name(), name));
         former.params().forEach((name, value) -> settings.put(Setting.PARAM_PREFIX + name, value));
         String own = ownName(former.store());
         boolean isOwn = before.config(ALL).locate(own).equals(former.store());
