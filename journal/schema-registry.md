@@ -74,9 +74,9 @@ The leader now keeps its connection and its place, and a worker that finds one s
 
 ### No real registry
 
-Apicurio 2.3.1 is in Maven Central, but one of its libraries is not. We found neither Confluent's Java packages there, nor Karapace in conda-forge.
+Apicurio 2.3.1 is in Maven Central, but one of its libraries is not. We found neither Confluent's Java packages there, nor any registry in conda-forge or Debian.
 The tests therefore use a mock of the documented API. As a check on both, `Cross.java` has Confluent's client for Node read our Avro and our Protobuf with an import, and our codecs read what it writes. All four agreed.
-That a real registry takes a compiled Protobuf file rests on that client sending one too.
+That a real registry takes a compiled Protobuf file rests on that client sending one too. `experiments/rollout` runs generated Protobuf classes from a jar, against the mock behind TLS with a client certificate.
 
 ## Sending rejects again
 
@@ -88,4 +88,23 @@ That a real registry takes a compiled Protobuf file rests on that client sending
 | **Announce, send, and let the next run fence and scan** | Chosen. It is a takeover in small, and to the engine the records are a producer's. |
 
 In `Outside.java` the command took 9 s for 20,000 rejects and 14 s for 200,000, with its start. It was then killed six times among another 200,000, and each input counted once.
-The simulator and `chaos` do not run it. `BatchSenderTest` stops a run at each step and wakes it again, and `SchemaRegistryTest` follows a retry with a resize, a restore and `verify`.
+`BatchSenderTest` stops a run at each step and wakes it again, and `SchemaRegistryTest` follows a retry with a resize, a restore and `verify`.
+
+`chaos --job schemas` gives two commands at once while brokers, workers and leaders die, and compares the book with the source. Eight such rounds passed, with 25,548 rejects in all.
+The simulator cannot run the command, whose calls block. Its run with everything has the production code choose and place the rejects, and appends them at once. Its first twelve seeds led to two findings, both after a loss:
+
+- **An input counted twice.** The replay after a loss made a reject again, with a new stamp, while the record that had been sent for it survived. A reject is now left if its logical time is before the loss, or if one with the same key and value was sent before it.
+  The second rule is for bridges that go by arrival, and no test reaches it.
+- **A loss that undoes a resize drops what was sent to a bridge's added lanes.** Sending those to a former lane would need forwarding, which a bridge's lanes do not wait for. Refusing them would block the command for a day after each resize. So this is a stated limit.
+
+After that, 39 of 40 seeds passed. The other ran into a final savepoint that waits while a bridge's broker has a slow clock, which looks like the known issue whole-11.
+
+## Writing Avro
+
+Avro's encoder went through a stream, it found a union's branch by name, and the codec then parsed its own bytes to see that they could be read. Only maps and raw text can fail that check.
+The codec now writes straight into the engine's buffer, takes a short cut for a plain type or null, and checks only where it has to. The three were not timed apart.
+
+| Three rounds on an overloaded machine | Before | Now |
+|---|---|---|
+| 10 fields | 1.9, 2.5, 2.6 µs; 808 B | 0.63, 0.48, 0.34 µs; 168 B |
+| 100 fields | 24, 25, 30 µs; 6,088 B | 2.9, 3.3, 3.6 µs; 168 B |

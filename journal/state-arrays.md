@@ -27,8 +27,21 @@ Those are single runs on a busy machine. The figures below are the thread's CPU 
 | `double[6000]` | 1,025, 1,050, 1,023 | 59, 41, 39 |
 | A map of 600 small records, as a control | 901, 909, 902 | 922, 948, 917 |
 
+## Leaving out the check
+
+Two of the four passes were the check. It can fail only where the job's code has a say: in a record's own constructor, or in how a set or map compares.
+A put now skips it if a class has only numbers, text, constants, arrays, lists, plain classes, and records whose constructor's bytecode is the implicit one. Objects also stopped decoding each field's name to look it up.
+
+| µs, in three runs in turn, on an overloaded machine with a touched heap | Before | Now |
+|---|---|---|
+| `float[600]` | 6.4, 11, 11 | 4.2, 5.3, 5.1 |
+| `float[6000]` | 40, 45, 57 | 29, 31, 23 |
+| A deque of 600 small records | 1,045, 1,458, 1,485 | 229, 426, 221 |
+
+In single runs, skipping the check alone took the deque from 1,976 to 911 µs, and the names took it to 224.
+
 ## What is left
 
-- **The aim of 3 µs is missed.** With a small heap whose pages had been touched, one run on the busy machine took 6 µs. So part of the rest is probably the first use of fresh memory, which a running worker does not pay. Two of the four passes are the check.
+- **The aim of 3 µs is still missed,** and the new figures were not taken on a quiet machine. They include a new buffer for each put, which a worker does not need. The form without a byte before each element remains untried.
 - Whole numbers are varints, and cost about 18 ns an element in each pass.
-- Collections of records are untouched, and cost 1.5 µs for each record.
+- A class with a set, a map or a time is still checked at each put.
