@@ -168,7 +168,9 @@ class SchemaRegistryTest {
         send(1);
         awaitProblem("the registry has no such id. If it never will, `tidewater schemas give-up`");
         assertThat(read("schemas.rejects")).isEmpty();
-        assertThat(tidewater("schemas", "give-up")).contains("900, 901, 902");
+        // The command gives up only the ids that the job has met by then.
+        awaitRejects(() -> attempt("schemas", "give-up"));
+        assertThat(local.cluster().operator().schemas().view().givenUp()).containsExactlyInAnyOrder(900, 901, 902);
         awaitOutput();
 
         for (int i = 0; i < 1_000; i++, rejected++) {
@@ -183,6 +185,16 @@ class SchemaRegistryTest {
         registry.put(GARBAGE, "AVRO", Framed.readingIn(5).toString());
         awaitProblem("the registry now has schema 900");
         sendWithGarbage(HELD_BACK + 1);
+        awaitRejects(() -> {});
+    }
+
+    private void awaitRejects(Runnable meanwhile) {
+        assertThat(Waits.until(PATIENCE, Duration.ofMillis(200), () -> {
+                    meanwhile.run();
+                    return read("schemas.rejects").size() >= rejected;
+                }))
+                .as(() -> tidewater("status"))
+                .isTrue();
     }
 
     private void sendWithGarbage(int amount) {
