@@ -60,5 +60,6 @@ In the third, with all four lanes tripled in turn, the new code was no better: i
 - **One plan does not end a tripled lane's overload.** A last step began after 1.6, 4.4 and 3.1 s, although scores waited under 60 ms again at 1.2 s. The simulator shows a second plan too, so early reports probably understate the load.
 - **Alerts wait 100 to 170 ms longer than scores** in that surge. A later stage on a full thread still gets only a tenth of it, and more was not tried.
 - **A worker that is slowed 10 times may be waited for, and then evicted anyway.** That was the run of 1.48 s.
+- **On a starved host it still moves bins in vain.** With a load average of 200 and faults every minute, it made 62 plans in 12 minutes for three workers at 150 events/s, and called each hot in turn. Every output was right. Time that is denied counts as load, which is the likely cause. Whether that build had the last rule above was not checked.
 
 So the autopilot stays off for new jobs.
