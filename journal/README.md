@@ -245,6 +245,7 @@ These entries hold methods and findings more than choices.
 | [Spare forwarders](spare-forwarders.md) | A second writer forwards a lane's misplaced records while its first bin cannot. |
 | [Tables after a leap](tables-after-a-leap.md) | A leap's changes count before its input. |
 | [Shared files](shared-files.md) | A standby counts on its owner's files, and starts again from them when it lacks an eighth. |
+| [Losing both copies](both-copies.md) | A checkpoint every minute, and a second reader that finds cold cells far ahead. |
 | [Returning disks](returning-disks.md) | The leader waits for a stopped worker or a lost rack, and gives it the same bins. |
 | [A tenth of the size](a-tenth-of-the-size.md) | Where the time goes with 48 workers, beside 0.6.0 on the same machines. |
 | [A shorter way for alerts](relay.md) | A few exchange records ride with the frontier reports. Direct frontiers gain little more, and are hard to make safe. |

@@ -28,3 +28,15 @@ So C1's targets of 0.6 MB/s and 0.1 writes/s are given up for this one. On S3 th
 | **`ReplayScout` reads the lane once more, and rehearses its bins' events** | It keeps no record, and stops at 1,024 cold cells ahead of the cursor, so that none is evicted before its turn. It runs only while a taker's files are still in the store. |
 
 In `FarReplayTest`, 20,000 events with a cold cell in every 200 take 2.3 s of simulated time without it, and 1.0 s with it. If a taker is killed meanwhile, they take 3.0 and 1.1.
+
+On real workers, `experiments/dense/side-by-side.sh` ran 857ec5f2 with and without the scout, on ten cores each. Three workers had 2.5 GB and 5,000 events/s each, with files in memory and no standbys.
+One was killed when its checkpoint was 55 s old. That is three times the bins that an owner and its standby lose together, on two takers. Every output was checked.
+
+| The longest wait of the lost keys, s | First run | Second run |
+|---|--:|--:|
+| Without the scout | 4.59 | 4.42 |
+| With it | 2.85 | 2.80 |
+
+**A fault in its first form:** a reader that the cursor had overtaken was opened again just ahead of it, and so again at nearly every cold cell. It now starts beyond what the detour has seen.
+
+**Not done:** takers that have never worked still run code that is not compiled, which cost 10.6 s in 0.6.0. With standbys that concerns only a spare worker that holds nothing.

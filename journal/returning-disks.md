@@ -32,3 +32,26 @@ The ordinary refill would have chosen by load, and 15 s after the start, whether
 
 Two things had to change beside that. A writer that was stopped on purpose no longer counts as one that keeps failing, which had made a second restart wait a minute, and a third four.
 And a cut-off worker's spare files expired with the first word from the leader, just before it was given their bins, so they now begin their five minutes again with each new writer.
+
+A stopping worker at first lent its bins only to standbys that were warm. On busy cores most had fallen behind, and the first real restart copied 595 MB to third workers. It now lends them to any standby.
+
+## Measured
+
+In [the two runs with dense workers](shared-files.md#all-together), one worker that held about 6.7 GB was restarted. The downloads include the leader's own checks of the store.
+
+| | First run | Second run |
+|---|--:|--:|
+| From the stop until it had its bins and all standbys were warm, s | 29.3 | 25.3 |
+| Downloaded; uploaded, MB | 85; 129 | 79; 84 |
+| Scores' p99 when steady; meanwhile, ms | 15.7; 62.0 | 19.1; 17.2 |
+
+On four overloaded cores, `bench D2 --scale 0.08 --workers 3` downloaded 3% of the state. Its turns took 36, 31 and 186 s. In the last, the bins were back after 43 s, and the rest was a wait for warm standbys while a build shared the cores.
+On those cores a rack of two workers with 1.7 GB was away for 20 s. That downloaded 167 MB, and took 102 s in all, since one of the two had just been restarted and so had to stay for a minute. No rack has been timed at five minutes.
+
+`chaos --workers 3 --at-once 2 --set worker-copy-rate=1m` makes its small state worth waiting for. Three runs with stops, kills and empty, old and damaged disks kept every promise.
+On a quiet machine, eight faults in 20 s kept some key waiting for 23 s. There was no run without that setting to compare.
+
+## Left
+
+A resize still divides all state in the leader's process. Having it take `Division.Part`s in turn would bound its scratch space, but a part is a range of hashes in every lane, and reads each share that overlaps it.
+With 200 parts and four workers to a lane, each share would be read fifty times. Parts for workers should therefore be whole lanes.

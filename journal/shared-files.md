@@ -47,3 +47,18 @@ Before, a lost rack would have had every survivor copy at its own limit.
 ## One tree for a batch of merges
 
 Each merge built its bin's whole list of runs anew. With the 4,096 shards of a 40 GB bin, 14 checkpoints took 15.2 CPU-seconds (`experiments/dense/ManyShards.java`). One list for each batch takes 1.5.
+
+## All together
+
+`experiments/dense/side-by-side.sh` at 857ec5f2: four workers of 3.4 GB, 600 MiB and 5,000 events/s each, on twelve cores, with files on a disk and the delayed store. Every output was checked.
+The standbys' pins had moved, but they were minutes old, so the table of renewals above is the only evidence for old ones. The figures for 0.6.0 are from the run with three workers on four cores.
+
+| | 0.6.0 | First run | Second run |
+|---|--:|--:|--:|
+| The drain, s | 4.3 | 1.7 | 1.7 |
+| Then until all bins had standbys, s | 113 | 17.5 | 20.1 |
+| Uploaded, by all workers together, MB | 3,550 | 89 | 123 |
+| Downloaded, MB | 7,000 | 6,902 | 6,869 |
+| Scores' p99 when steady; in the drain; afterwards, ms | 37; 35; 35 | 15.7; 23.2; 20.5 | 19.1; 14.7; 15.2 |
+
+The first run's host kept its processors waiting six times as long as the second's. Its ratios miss 1.25, and one second of it had a p99 of 252 ms, which was not traced.
