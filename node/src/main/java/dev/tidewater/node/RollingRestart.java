@@ -3,17 +3,20 @@ package dev.tidewater.node;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.coordinator.view.StatusView.WorkerView;
 import dev.tidewater.core.ledger.History;
+import dev.tidewater.core.plan.Plan;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.http.Unavailable;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /// Restarts workers one at a time, each once the cluster has got over the last. The leader does the rest: a worker
 /// that stops hands its bins to their standbys, and gets the same ones back. See `docs/operating.md`.
@@ -59,15 +62,17 @@ public final class RollingRestart {
     }
 
     private Duration turn(String name, int uncovered, List<String> left) {
-        await(status -> unsettled(status, uncovered), left);
+        StatusView before = await(status -> unsettled(status, uncovered), left);
         long startNs = System.nanoTime();
-        Set<Long> former = writersOf(name);
+        Set<Long> former = writersOf(name, before);
+        boolean hadBins = find(name, before).filter(worker -> worker.bins() > 0).isPresent();
         progress.accept("Restarting %s, with %d to follow.".formatted(name, left.size() - 1));
         restart.accept(name);
-        await(
-                status -> away(status, name, former)
+        var _ = await(
+                status -> away(status, name, hadBins)
                         .or(() -> unsettled(status, uncovered))
-                        .or(() -> Collections.disjoint(former, writersOf(name))
+                        .or(() -> unfinishedPlan(name))
+                        .or(() -> Collections.disjoint(former, writersOf(name, status))
                                 ? Optional.empty()
                                 : Optional.of(name + " is still the same process")),
                 left);
@@ -76,41 +81,57 @@ public final class RollingRestart {
         return took;
     }
 
-    private Set<Long> writersOf(String worker) {
-        return operator.owners(false).stream()
-                .filter(span -> span.worker().equals(worker))
-                .map(History.Span::writer)
+    /// A leader of 0.6.0 names them only as owners.
+    private Set<Long> writersOf(String name, StatusView status) {
+        Stream<Long> owning = operator.owners(false).stream()
+                .filter(span -> span.worker().equals(name))
+                .map(History.Span::writer);
+        return Stream.concat(owning, find(name, status).stream().flatMap(worker -> worker.writers().stream()))
                 .collect(Collectors.toSet());
     }
 
-    private static Optional<String> away(StatusView status, String name, Set<Long> formerWriters) {
-        Optional<WorkerView> back = status.workers().stream()
-                .filter(worker -> worker.name().equals(name) && worker.alive() && !worker.leaving())
+    private static Optional<WorkerView> find(String name, StatusView status) {
+        return status.workers().stream()
+                .filter(worker -> worker.name().equals(name))
                 .findAny();
+    }
+
+    private static Optional<String> away(StatusView status, String name, boolean hadBins) {
+        Optional<WorkerView> back = find(name, status).filter(worker -> worker.alive() && !worker.leaving());
         if (back.isEmpty()) {
             return Optional.of(name + " has not come back");
         }
-        return back.filter(worker -> worker.bins() == 0 && !formerWriters.isEmpty() && !worker.draining())
+        return back.filter(worker -> worker.bins() == 0 && hadBins && !worker.draining())
                 .map(_ -> name + " has been given no bins");
+    }
+
+    /// Only the plan that gives it its bins back counts. Others may be for tonight, or paused, or never cease to come.
+    private Optional<String> unfinishedPlan(String name) {
+        return operator.plans().stream()
+                .filter(plan -> plan.kind() == Plan.Kind.REBALANCE && name.equals(plan.subject()))
+                .filter(plan -> plan.state() == Plan.State.RUNNING && plan.stepsPending() > 0)
+                .findAny()
+                .map(plan -> "plan %d has yet to give %s its bins".formatted(plan.id(), name));
     }
 
     private static Optional<String> unsettled(StatusView status, int uncovered) {
         if (!status.running()) {
             return Optional.of(status.binsWaiting() + " bins have no running owner");
         }
-        if (status.movesPending() > 0) {
-            return Optional.of(status.movesPending() + " steps of plans are pending");
-        }
         return status.binsWithoutStandby() > uncovered
                 ? Optional.of(status.binsWithoutStandby() + " bins have no warm standby")
                 : Optional.empty();
     }
 
-    private void await(Function<StatusView, Optional<String>> obstacle, List<String> left) {
+    /// Returns the status that showed no obstacle.
+    private StatusView await(Function<StatusView, Optional<String>> obstacle, List<String> left) {
         AtomicReference<Optional<String>> last = new AtomicReference<>(Optional.empty());
+        AtomicReference<StatusView> seen = new AtomicReference<>();
         boolean isClear = Waits.until(patience, POLL, () -> {
             try {
-                last.set(obstacle.apply(operator.status()));
+                StatusView status = operator.status();
+                seen.set(status);
+                last.set(obstacle.apply(status));
             } catch (Unavailable noLeader) {
                 last.set(Optional.of("no coordinator leads"));
             }
@@ -120,5 +141,6 @@ public final class RollingRestart {
             throw new UserError("The restart has stopped, since %s. See `status`, and then restart the rest: %s"
                     .formatted(last.get().orElseThrow(), String.join(" ", left)));
         }
+        return Objects.requireNonNull(seen.get());
     }
 }

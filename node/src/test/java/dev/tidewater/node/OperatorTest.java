@@ -86,7 +86,7 @@ class OperatorTest {
         };
 
         operate(
-                List.of(status, owners(restarted::size)),
+                List.of(status, owners(restarted::size), plans(List.of())),
                 operator -> new RollingRestart(operator, restart, Duration.ofMinutes(10), _ -> {}).run(List.of()));
 
         assertThat(restarted).containsExactly("w0", "w1");
@@ -98,7 +98,7 @@ class OperatorTest {
         Route status = new Route("GET", "/api/status", Route.Access.LEADER, Set.of(), _ -> pair(4, 0));
         List<String> restarted = new ArrayList<>();
 
-        operate(List.of(status, owners(() -> 0)), operator -> {
+        operate(List.of(status, owners(() -> 0), plans(List.of())), operator -> {
             RollingRestart rolling = new RollingRestart(operator, restarted::add, Duration.ZERO, _ -> {});
             assertThatThrownBy(() -> rolling.run(List.of("w1", "w7"))).hasMessageContaining("No worker named 'w7'");
             assertThatThrownBy(() -> rolling.run(List.of()))
@@ -107,6 +107,26 @@ class OperatorTest {
         });
 
         assertThat(restarted).containsExactly("w0");
+    }
+
+    @Test
+    void aRollingRestartKnowsAWorkerWithoutBinsByItsWritersAndPassesOverOtherPlans() {
+        Queue<Integer> writers = new ConcurrentLinkedQueue<>(List.of(1, 1, 1, 1, 2));
+        Route status = new Route("GET", "/api/status", Route.Access.LEADER, Set.of(), _ -> {
+            Map<String, ?> worker = Map.of("name", "w9", "alive", true, "writers", List.of(writers.remove()));
+            return Reply.json(Map.of("running", true, "movesPending", 3, "workers", List.of(worker)));
+        });
+        Route plans = plans(List.of(Map.of("kind", "MOVE", "subject", "w9", "state", "RUNNING", "stepsPending", 3)));
+
+        operate(
+                List.of(status, owners(() -> 0), plans),
+                operator -> new RollingRestart(operator, _ -> {}, Duration.ofMinutes(10), _ -> {}).run(List.of()));
+
+        assertThat(writers).isEmpty();
+    }
+
+    private static Route plans(List<Map<String, ?>> plans) {
+        return new Route("GET", "/api/plans", Route.Access.LEADER, Set.of(), _ -> Reply.json(plans));
     }
 
     private static Route owners(IntSupplier writer) {

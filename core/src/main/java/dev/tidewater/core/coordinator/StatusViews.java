@@ -259,7 +259,8 @@ final class StatusViews {
                         .filter(member -> member.isDoomed() && !member.isLeftOver())
                         .max(Comparator.comparingLong(Member::doomedMs))
                         .map(member -> new StatusView.EvictionView(member.doomedMs(), requireNonNull(member.doom())))
-                        .orElse(null));
+                        .orElse(null),
+                alive.stream().map(Member::id).toList());
     }
 
     private void addProblems(Lane lane, List<String> problems) {

@@ -86,6 +86,7 @@ final class ReadOnlyStatus {
                 whole.demoted(),
                 whole.copyBytesPerSecond(),
                 whole.account(),
-                evicted == null ? null : new StatusView.EvictionView(evicted.timeMs(), WITHHELD));
+                evicted == null ? null : new StatusView.EvictionView(evicted.timeMs(), WITHHELD),
+                whole.writers());
     }
 }

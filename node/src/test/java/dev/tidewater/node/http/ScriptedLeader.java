@@ -165,7 +165,8 @@ final class ScriptedLeader {
                 number == 1 && hasFaults ? "its disk is slow" : null,
                 64 << 20,
                 new Account(Map.of(Account.Activity.STATE, 700_000L), Map.of(), Map.of(), 0, 0, null, null, null),
-                alive ? null : new StatusView.EvictionView(0, "its link closed"));
+                alive ? null : new StatusView.EvictionView(0, "its link closed"),
+                List.of());
     }
 
     private TopView top() {

@@ -111,6 +111,7 @@ public record StatusView(
     /// @param copyBytesPerSecond how fast pacing lets it copy
     /// @param account of its slowest thread's last second, or null if it has not reported one
     /// @param evicted the last eviction of one of its writers by this leader, for about an hour
+    /// @param writers the ids of its living writers, which are new after a restart
     public record WorkerView(
             String name,
             boolean alive,
@@ -129,7 +130,8 @@ public record StatusView(
             @Nullable String demoted,
             long copyBytesPerSecond,
             @Nullable Account account,
-            @Nullable EvictionView evicted) {}
+            @Nullable EvictionView evicted,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<Long> writers) {}
 
     public record EvictionView(long timeMs, String reason) {}
 
