@@ -242,6 +242,7 @@ These entries hold methods and findings more than choices.
 | [The order of repeats](order-of-repeats.md) | Output that is sent again keeps its key's order. |
 | [The reach of restore points](reach-of-points.md) | They go back as far as the input does. |
 | [Finding damage while a broker runs](running-damage.md) | A broker reads its logs again, and a job reads a damaged batch from a follower. |
+| [Writing to somebody else's topic](adopted-sinks.md) | An adopted sink is an ordinary one that workers copy, under a fence and a log of their own. |
 | [Spare forwarders](spare-forwarders.md) | A second writer forwards a lane's misplaced records while its first bin cannot. |
 | [Tables after a leap](tables-after-a-leap.md) | A leap's changes count before its input. |
 | [Shared files](shared-files.md) | A standby counts on its owner's files, and starts again from them when it lacks an eighth. |

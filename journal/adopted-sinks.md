@@ -35,9 +35,30 @@ A broker remembers a producer from its latest *timestamp*, so a batch of old eve
 
 Flink commits a group's offsets in the background, and a failure is only logged. The example therefore takes them from the savepoint.
 
+## What it costs
+
+`experiments/adopted-sinks/run` echoes records of 100 bytes through two lanes, with three stock brokers, two workers and the clients on eight cores. It times the last 8 s of 16, in processes that have just started. Four such clusters ran side by side, six times.
+In the first three rounds the host withheld many of the machine's cores, so output waited for seconds and two rounds were cut off. The table has the range of the other three, of which one lost some cores too.
+
+| Sink | Records a second | p50, ms | p99, ms | Writers, µs a record | Copiers, µs a record |
+|---|--:|--:|--:|--:|--:|
+| Ordinary, before this change (one run) | 50,000 | 32 | 116 | 9.7 | |
+| Ordinary, after it (two runs) | 50,000 | 44 to 47 | 129 to 136 | 8.6 to 8.7 | |
+| Adopted, 12 partitions | 5,000 | 81 to 111 | 198 to 271 | 46 to 51 | 40 to 45 |
+| Adopted, 12 partitions | 50,000 | 106 to 147 | 273 to 540 | 5.3 to 5.6 | 4.3 to 4.5 |
+| Adopted, 120 partitions | 50,000 | 184 to 419 | 859 to 2,302 | 3.5 to 4.2 | 3.3 to 4.2 |
+
+The copiers' threads took about a fifth of a core at both rates and both widths, so their cost follows requests and not records. An adopted sink had about three times an ordinary one's latency here, and a topic of 120 partitions made that much worse.
+These clusters were cold and short of cores, so none of the latencies is that of a warm job.
+
+An ordinary sink's path gained one branch, and its writers took no more time for a record. Its latency was higher in both runs than in the one before. So few runs cannot tell that from noise, so that comparison has to be made again.
+
+**What is left.** Each copier appends to all of the topic's partitions on a beat of 1 ms, whatever the cluster's size, and the brokers pay for each partition's batch. Copiers should keep the cluster's beat, and gather small batches.
+A successor also scans what all copiers have written in the last second, and a move of a lane's first bin pauses the copies of the whole lane. Neither has been timed.
+
 ## Checks
 
 - The last 3,000 seeds of the copiers passed, and they find all twelve planted faults. One was at first missed in 1,000 seeds: a claim that forgets an earlier holder. It needs a claimant that dies before its fence, which is now a fault of its own.
-- `examples/cut-over/run` counted each of 202,068 payments once, 41,312 of them by Flink. Output waited for 65 s on four busy cores, most of that for the start of Java processes.
+- `examples/cut-over/run` counted each of 202,068 payments once, 41,312 of them by Flink, and a second run each of 161,220. Output waited for 65 s and 47 s on four busy cores.
 - Two fault scripts take an adopted sink through kills, pauses, moves, an upgrade, a resize, restores, refused records and deleted output on stock brokers. Losses have been tried only in the simulator.
 - `chaos` kept every promise through twelve faults, one at a time, at 150 events a second. A run with three at once and 1,000 a second, on starved cores, fell five minutes behind and was ended before its check.
