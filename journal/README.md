@@ -166,8 +166,8 @@ All of these are for correctness.
 | [What declared time left open](bridge-time-remainders.md) | A bridge holds time back for an older job's mirror, waits at disorder in a rolling upgrade, and keeps the order of a topic that brokers stamp. |
 | [Dropping repeats](dropping-repeats.md) | Each id is kept with the time at which it passed. |
 | [JSON that loses nothing](json-loses-nothing.md) | A value is kept whole or refused, and a hidden field is never published | Correctness |
-| [Arrays in state](state-arrays.md) | Typed loops that keep the stored form | A get and a put of a `float[600]` take 5 µs against 120. The aim was 3. |
-| [Lists and collected windows](collections.md) | Built from entries and timers, with pages that are written once | A collected value takes 2 µs at any size, against 150 in a window of 10,000. Erasing a key was only designed. |
+| [Arrays in state](state-arrays.md) | Typed loops that keep the stored form | A get and a put of a `float[600]` take about 3 µs, which was the aim. They took 120. |
+| [Lists and collected windows](collections.md) | Built from entries and timers, with pages that are written once | A collected value takes under 2 µs at any size, against 97 in a window of 10,000. Erasing a key was only designed. |
 | [Rolling out a new jar](apply.md) | The store keeps the first jar under its fingerprint | An image needs only the newest jar. |
 
 ## Checks and surveys

@@ -23,20 +23,20 @@ The engine, checkpoints, savepoints, `JobTester` and `verify` needed no change. 
 ## Measurements
 
 `experiments/state-codecs/run` has one key gather so many values, and then read and remove them all. It drives a worker's `BinRunner` with cells on the heap, so Kafka, the storage engine and cold cells are left out.
-Every result is checked. These are the thread's µs for each value, as the range of three runs on a machine that other work overloaded about eightfold.
+Every result is checked. These are the thread's µs for each value, as the range of three runs on a quiet AMD EPYC machine.
 
 | Values for the key | 1,000 | 10,000 | 100,000 |
 |---|--:|--:|--:|
-| A window whose total is a list, as before | 15 to 22 | 122 to 157 | Not run |
-| `collect` | 2.5 to 3.8 | 1.9 to 2.1 | 1.9 to 2.3 |
-| `collectSessions` | 1.8 to 2.8 | 1.7 to 2.4 | 1.6 to 2.2 |
-| `ListState` | 2.1 to 2.4 | 2.8 to 3.7 | 6.1 to 7.7 |
-| The same with a time to live | 5.9 to 6.5 | 6.7 to 7.3 | 12 to 15 |
-| `SortedMapState` | 5.2 to 8.6 | 9.7 to 10 | 15 |
-| The same with a time to live | 9.9 to 13 | 14 to 18 | 27 to 28 |
-| A timer that is set and deleted | 1.8 to 2.7 | 2.5 to 3.0 | 4.3 to 4.8 |
+| A window whose total is a list, as before | 15 to 16 | 96 to 99 | Not run |
+| `collect` | 1.4 to 1.7 | 1.1 to 1.6 | 1.2 to 1.6 |
+| `collectSessions` | 1.0 to 1.8 | 1.0 to 1.6 | 1.0 to 1.9 |
+| `ListState` | 1.7 to 2.3 | 2.0 to 2.2 | 4.1 to 5.0 |
+| The same with a time to live | 3.6 to 5.2 | 3.7 to 5.5 | 5.9 to 9.6 |
+| `SortedMapState` | 5.2 to 5.6 | 6.6 to 7.0 | 8.5 to 10 |
+| The same with a time to live | 6.4 to 9.2 | 8.6 to 12 | 13 to 16 |
+| A timer that is set and deleted | 2.2 to 2.6 | 1.8 to 2.2 | 2.7 to 3.4 |
 
-Collecting is flat. The cases with a cell for each value cost about twice as much at 100,000, presumably because those cells outgrow the processor's caches. That was not traced.
+Collecting is flat. The cases with a cell for each value cost up to twice as much at 100,000, presumably because those cells outgrow the processor's caches. That was not traced.
 
 ## What the tests found
 

@@ -32,16 +32,16 @@ Those are single runs on a busy machine. The figures below are the thread's CPU 
 Two of the four passes were the check. It can fail only where the job's code has a say: in a record's own constructor, or in how a set or map compares.
 A put now skips it if a class has only numbers, text, constants, arrays, lists, plain classes, and records whose constructor's bytecode is the implicit one. Objects also stopped decoding each field's name to look it up.
 
-| µs, in three runs in turn, on an overloaded machine with a touched heap | Before | Now |
+| µs, in three runs in turn, on the quiet machine with a small, touched heap | Before | Now |
 |---|---|---|
-| `float[600]` | 6.4, 11, 11 | 4.2, 5.3, 5.1 |
-| `float[6000]` | 40, 45, 57 | 29, 31, 23 |
-| A deque of 600 small records | 1,045, 1,458, 1,485 | 229, 426, 221 |
+| `float[600]` | 6.5, 4.5, 7.5 | 3.4, 2.6, 2.9 |
+| `float[6000]` | 36, 39, 32 | 17, 16, 17 |
+| A deque of 600 small records | 932, 1,056, 864 | 291, 177, 187 |
 
-In single runs, skipping the check alone took the deque from 1,976 to 911 µs, and the names took it to 224.
+In single runs on an overloaded machine, skipping the check alone took the deque from 1,976 to 911 µs, and the names took it to 224.
 
 ## What is left
 
-- **The aim of 3 µs is still missed,** and the new figures were not taken on a quiet machine. They include a new buffer for each put, which a worker does not need. The form without a byte before each element remains untried.
+- The aim of 3 µs is met only just, and only with a touched heap, which explains about 4 µs of the fall from 10. An overloaded machine took 4.2 to 5.3 µs. The form without a byte before each element remains untried.
 - Whole numbers are varints, and cost about 18 ns an element in each pass.
 - A class with a set, a map or a time is still checked at each put.
