@@ -11,7 +11,8 @@ from signal import SIGCONT, SIGSTOP, SIGTERM, signal
 from confluent_kafka import Consumer, KafkaError, Producer, TopicPartition
 
 HERE = Path(__file__).resolve().parent
-sys.dont_write_bytecode, os.environ["OUTSIDE_CHECK_BROKERS"] = True, "6"
+sys.dont_write_bytecode = True
+os.environ.setdefault("OUTSIDE_CHECK_BROKERS", "6")
 sys.path.append(str(HERE.parent))
 import aimed, model
 from aimed import PATIENCE
@@ -36,11 +37,12 @@ def say(*words):
     print(time.strftime("%T", time.gmtime()) + f".{int(time.time() * 10) % 10}", *words, flush=True)
 
 
-def build(folder):
+def build(folder, jobs):
     jdk, classes = Path(os.environ["JAVA_HOME"]) / "bin", folder / "classes"
     (classes / "META-INF/services").mkdir(parents=True)
-    (classes / "META-INF/services/dev.tidewater.api.Job").write_text("Relay")
-    subprocess.run([jdk / "javac", "-proc:none", "-cp", f"{args.old or args.release}/lib/*", "-d", classes, HERE / "Relay.java"], check=True)
+    (classes / "META-INF/services/dev.tidewater.api.Job").write_text(jobs[0])
+    subprocess.run([jdk / "javac", "-proc:none", "-cp", f"{args.old or args.release}/lib/*", "-d", classes,
+                    *(HERE / f"{job}.java" for job in jobs)], check=True)
     subprocess.run([jdk / "jar", "cf", folder / "relay.jar", "-C", classes, "."], check=True)
     return folder / "relay.jar"
 
@@ -68,10 +70,12 @@ def read(topics, into, done=None):
 
 
 class Run:
+    JOBS = ["Relay"]
+
     def __init__(self, folder):
         self.folder, self.rng, self.problems = folder, random.Random(args.seed), []
         self.releases = dict.fromkeys(NODES, args.old or args.release)
-        settings = {"job": build(folder), "param.partitioning": args.partitioning, "bins": BINS[0], "exchange-bins": BINS[1], "broker-cores": 1,
+        settings = {"job": build(folder, self.JOBS), "param.partitioning": args.partitioning, "bins": BINS[0], "exchange-bins": BINS[1], "broker-cores": 1,
                     "worker-memory": "512m", "java-options": "-XX:TieredStopAtLevel=1"}
         self.cluster = Cluster(args.old or args.release, folder / "cluster", {})
         del self.cluster.settings["param.window"]
@@ -229,9 +233,17 @@ class Run:
             self.cluster.api("rebalance", "POST")
             time.sleep(self.rng.choice([0, 2, 6]))
 
+    def prepare(self):
+        """Makes what has to be in Kafka before the job."""
+
+    def further_faults(self):
+        """Is called once the input has ended, and the nodes still run."""
+        return []
+
     def record(self):
         cluster = self.cluster
         self.start(*BROKERS)
+        self.prepare()
         if (created := cluster.command("create")).returncode:
             raise RuntimeError(created.stdout)
         self.start(*COORDINATORS, *WORKERS)
@@ -261,12 +273,13 @@ class Run:
         if cluster.api("losses"):
             self.problems.append("a loss is reported")
         (self.folder / "record.json").write_text(json.dumps({"log": log, "tenures": tenures, "ledgers": records}))
+        self.problems += self.further_faults()
         self.kill(*NODES)
         say("records:", {topic: len(rows) for topic, rows in log.items()})
         return self.problems + model.faults(log, self.live, self.confirmed, tenures, lambda row: args.partitioning == "java" and row.key.endswith("7"))
 
 
-def home(key):
+def home(key, partitions=4):
     """Java's partitioner: murmur2."""
     data, m, mask = key.encode(), 0x5bd1e995, 0xffffffff
     whole, h = len(data) // 4 * 4, 0x9747b28c ^ len(data)
@@ -276,21 +289,26 @@ def home(key):
     if data[whole:]:
         h = (h ^ int.from_bytes(data[whole:], "little")) * m & mask
     h = (h ^ h >> 13) * m & mask
-    return ((h ^ h >> 15) & 0x7fffffff) % 4
+    return ((h ^ h >> 15) & 0x7fffffff) % partitions
 
 
-isolate()
-signal(SIGTERM, lambda *_: sys.exit(2))
-run, code = Run(Path(tempfile.mkdtemp(prefix=f"relay-{args.seed}-"))), 2
-try:
-    faults = run.record()
-    print(f"{len(faults)} faults", *faults[:20], sep="\n")
-    code = int(bool(faults))
-except Exception:
-    traceback.print_exc()
-finally:
-    run.cluster.kill(*run.cluster.processes)
-print(["Every promise was kept.", "A promise was BROKEN.", "The run could not be made."][code])
-print("The record is in", run.folder) if code or args.keep else shutil.rmtree(run.folder)
-sys.stdout.flush()
-os._exit(code)
+def main(kind):
+    isolate()
+    signal(SIGTERM, lambda *_: sys.exit(2))
+    run, code = kind(Path(tempfile.mkdtemp(prefix=f"relay-{args.seed}-"))), 2
+    try:
+        faults = run.record()
+        print(f"{len(faults)} faults", *faults[:20], sep="\n")
+        code = int(bool(faults))
+    except Exception:
+        traceback.print_exc()
+    finally:
+        run.cluster.kill(*run.cluster.processes)
+    print(["Every promise was kept.", "A promise was BROKEN.", "The run could not be made."][code])
+    print("The record is in", run.folder) if code or args.keep else shutil.rmtree(run.folder)
+    sys.stdout.flush()
+    os._exit(code)
+
+
+if __name__ == "__main__":
+    main(Run)
