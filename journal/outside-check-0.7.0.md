@@ -68,3 +68,36 @@ The last three ran the same product. Nothing later was checked, beginning with 5
 - The autopilot, `place-partitions`, S3, a stock Kafka, and a power cut.
 - For the registry: Protobuf, keys, references, logins and TLS. The race of `give-up` with a returning registry ended in a refusal of the command, so its other outcome was not seen.
 - Two of three brokers that were started on a full disk had not ended after 20 s, when the script killed them. With room, both got back in sync.
+
+## A second check, after the relay and the adopted sinks
+
+Another reader did the same for the later work, at 100 to 200 events a second, on a machine whose load was up to thirteen times its cores.
+
+| Promise | Checked by |
+|---|---|
+| Later stages get each value once and in order, although the leader relays small records. | `relay/keeping.py`, which kills, pauses, slows and cuts off the leader, and workers with it |
+| Two replicas have each confirmed record while a slow follower is left out. | `brokers/slow-follower`, which holds that follower still before each blow |
+| An adopted topic gets each record once, in its key's order and in Java's partition, also as it grows. It keeps its former records. | `relay/keeping.py` |
+| A bridge starts at a group's offsets, leaves them alone, and shows its progress in its own group. | `relay/keeping.py` |
+| Lists, cleared maps, deleted timers and collected windows move and replay like other state. | `relay/keeping.py`, whose model found each of eight faults that were planted in a good record |
+| `restart` takes one worker at a time, and an old, empty or damaged disk costs only time. | `relay/keeping.py` |
+| `apply` upgrades a job, and can be given again. | `relay/keeping.py`, with a parameter only |
+| Moves of ranges and the autopilot's reliefs change no result. | `relay/keeping.py`, with up to 64 bins in a move |
+| A job of 0.6.0 is upgraded one node at a time. | `relay/run.py --old` |
+
+| Commit | Scene | Verdict |
+|---|---|---|
+| 6f0e300c | `slow-follower`: ten blows, 107,567 confirmed records | None lost, doubled or out of order. Three blows with an empty disk needed `go-on-without`. |
+| 6f0e300c | `relay 207101 --old`: 8 rounds, 42,153 inputs | No fault |
+| 6f0e300c | `keeping 207102`, `any`: 9 rounds, 55,125 inputs and 30,754 bridged ones | All results were right. **A `restart` did not end.** |
+| 80e3cdf0 | `keeping 207103 --sick`, `java`: 9 rounds, 45,235 inputs and 24,640 bridged ones | All results were right. **A `restart` had two workers down at once.** |
+| 1a269ccd | `keeping 207104`, `any` | **A `restart` gave up after two minutes,** with 134 bins lacking a warm standby. A second cluster had started on the same cores, and the leader had changed twice. |
+
+- **`restart` waited for every pending step.** The autopilot made 62 plans in twelve minutes on that starved machine, so a turn outlasted the script's two minutes. A move that was planned for ten hours later held it up too.
+- **`restart` took a worker without bins for back before it had stopped.** Both faults were mended in 5e92e685.
+- The first two runs of `keeping` had so little state that the leader waited for no disk, and many of their moves were refused because the script asked too late. It now lowers `worker-copy-rate`, and asks in time.
+
+A reading of `SlowFollowers` found no way to lose a record, since Kafka still commits on the whole in-sync set and elects from it. If the leader or the other follower fails, appends wait until the slow one has caught up and rejoined.
+The verdict holds for a pair of brokers, so a follower that keeps trailing in one partition is left out of all that it shares with that pair and leader.
+
+This check did not cover latency, a power cut, a time to live, savepoints, resizes or losses with the new features, or state of over 100 MB.

@@ -461,3 +461,29 @@ Seed 99005 also missed `RECOVERS`, since its second resize was not decided in ti
 | `RenumberedBatchTest` and `ForgetfulBrokerTest`, after the same fix | Three cases need a broker to take an unknown producer's later batch, which now takes two arrivals. They send it twice, and their assertions are the same. |
 | `KeptStateCounts` ([seed 6002294](bugs/seed-6002294.md)) | Sound. It exempts only an input whose original is lost and that no bin has answered. |
 | The janitor in chains ([seed 6002936](bugs/seed-6002936.md)) | Sound. The check is the same, and a second job can only read what the first one's retention keeps. Those runs no longer trim these sources. |
+
+## A second reading of the tests that changed with the relay and the lists
+
+The reader wrote none of these changes, and read their diffs without running them.
+
+| Change | Verdict |
+|---|---|
+| `SharedFilesTest` expects no second renewal only while no cell changes | **Weaker.** Its load was changed, and no test now bounds how often a standby is renewed under load. |
+| `JsonValuesTest`, for crate-6 | **Weaker.** The known bug demanded that the key be read. It is still rejected, with advice that the test shows to work. |
+| `OpenSendersAreAwaited` exempts relayed copies | **Looser.** It takes each for a repeat of an acknowledged record, and does not check that. `ExchangesAreFenced` has a new rule for them, and outputs are still compared. |
+| `TenuresTile` exempts a tenure that was released uncompared | Looser for just the predecessors that it could not know, which is right by `ExchangeCuts.uncompared`. Times and sinks are still checked in turn, and all pairs are now compared. |
+| `SchemaRegistryTest` repeats `give-up` | As strict about the ids that are given up. It no longer checks that command's text or status. |
+| `FaithfulCopyTest`, for copies-1 | Stricter. It has three kinds of map at 67 capacities, and goes through the call that readers use. |
+| `SortedMapTest.aTimeToLiveIsRefused` is gone | Sound. That works now, and `CollectionsTest` compares it with a model. |
+| `ShownStateTest` loops in an iterator | As strict. |
+| `UpgradedStateTest`, `StraysTest` and `SavepointsTest` expect JSON | As strict. |
+| `RejectSorterTest` dates its positions after the loss | Stricter, by a case for one before it. |
+| `CheckpointsKeepTheirFormat` and the format check of the totals are gone | Sound. They guarded nodes that can no longer run beside this release. |
+| `StandbyTest` and `GrownSourceTest` follow the checkpoint of each minute | As strict. The first now bounds the interval on both sides, and the second has the same minute as before. |
+| `HotWorkersTest`, `DemotionTest`, `RepeatedErrorsTest`, `KeyedTablesTest` and `WholeRunTest` | Stricter, by lower limits or by a known bug that must now pass. |
+| `StandbyReloadTest` has a janitor, and `chaos` tapes all headers | Stricter. |
+| `RelayTest` cuts off all coordinators, and not only the first | As strict. |
+| `OwnJobTest` makes its first upgrade with `apply` | As strict. |
+| `DashboardInTroubleTest` injects `resizedMs` | As strict. |
+| `ArchitectureTest` lets `steering` use `view` | Looser by that one dependency, which the other deciding parts have too. |
+| `MoveBudgetTest`, and seven tests that call `applyDue` | Only arguments have changed. |
