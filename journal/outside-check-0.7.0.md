@@ -91,7 +91,11 @@ Another reader did the same for the later work, at 100 to 200 events a second, o
 | 6f0e300c | `relay 207101 --old`: 8 rounds, 42,153 inputs | No fault |
 | 6f0e300c | `keeping 207102`, `any`: 9 rounds, 55,125 inputs and 30,754 bridged ones | All results were right. **A `restart` did not end.** |
 | 80e3cdf0 | `keeping 207103 --sick`, `java`: 9 rounds, 45,235 inputs and 24,640 bridged ones | All results were right. **A `restart` had two workers down at once.** |
-| 1a269ccd | `keeping 207104`, `any` | **A `restart` gave up after two minutes,** with 134 bins lacking a warm standby. A second cluster had started on the same cores, and the leader had changed twice. |
+| 1a269ccd | `keeping 207104`, `any` | **A `restart` gave up after two minutes,** with 134 bins lacking a warm standby. A second cluster had started on the same cores, and the leader had changed twice. All results were right. |
+| eb55b286 | That seed again, with the cores to itself: 25,792 inputs and 14,076 bridged ones | No fault |
+| eb55b286 | `relay 207105 --old --sick`, `java`: 23,381 inputs | No fault |
+| 7e1b9321 | `keeping 207106 --sick`, without `restart` or `apply`: 2 rounds, 13,457 inputs and 7,412 bridged ones | No fault |
+| 7e1b9321 | `chaos --job operators --seed 9`: 20 faults, 1,670,287 inputs | All results were right. **Output did not resume within 120 s:** [backlog-7](bugs/backlog-7.md). |
 
 - **`restart` waited for every pending step.** The autopilot made 62 plans in twelve minutes on that starved machine, so a turn outlasted the script's two minutes. A move that was planned for ten hours later held it up too.
 - **`restart` took a worker without bins for back before it had stopped.** Both faults were mended in 5e92e685.
