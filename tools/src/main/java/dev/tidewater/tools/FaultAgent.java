@@ -34,7 +34,12 @@ public final class FaultAgent implements ClassFileTransformer {
 
     static final int DISK_DELAY = Long.BYTES;
 
-    private static final int FILE_BYTES = 2 * Long.BYTES;
+    /// And for those during which its disk answers nothing, at the start of each [#STALL_PERIOD_MS].
+    static final int DISK_STALL = 2 * Long.BYTES;
+
+    static final long STALL_PERIOD_MS = 4_000;
+
+    private static final int FILE_BYTES = 3 * Long.BYTES;
     private static final String READING = "currentTimeMillis";
 
     /// Kafka appends to its logs through the second.
@@ -42,6 +47,9 @@ public final class FaultAgent implements ClassFileTransformer {
             Set.of("java/nio/channels/FileChannel", "java/nio/channels/GatheringByteChannel");
 
     private static final Set<String> DISK_CALLS = Set.of("read", "write", "force");
+
+    /// It reads cold cells in batches, past any channel.
+    private static final String BATCH_READER = "dev/tidewater/state/disk/BatchReader";
 
     private static volatile ByteBuffer faults = ByteBuffer.allocate(FILE_BYTES);
 
@@ -66,7 +74,15 @@ public final class FaultAgent implements ClassFileTransformer {
     }
 
     public static void awaitDisk() {
-        long delayMs = faults.getLong(DISK_DELAY);
+        sleep(faults.getLong(DISK_DELAY));
+        awaitStall();
+    }
+
+    public static void awaitStall() {
+        sleep(faults.getLong(DISK_STALL) - System.currentTimeMillis() % STALL_PERIOD_MS);
+    }
+
+    private static void sleep(long delayMs) {
         try {
             if (delayMs > 0) {
                 Thread.sleep(delayMs);
@@ -80,7 +96,7 @@ public final class FaultAgent implements ClassFileTransformer {
     public byte @Nullable [] transform(
             @Nullable ClassLoader loader, String name, Class<?> redefined, ProtectionDomain domain, byte[] bytes) {
         if (!ClassLoader.getSystemClassLoader().equals(loader)
-                || Stream.concat(Stream.of(READING), FILES.stream())
+                || Stream.concat(Stream.of(READING, BATCH_READER), FILES.stream())
                         .noneMatch(new String(bytes, ISO_8859_1)::contains)) {
             return null;
         }
@@ -90,7 +106,7 @@ public final class FaultAgent implements ClassFileTransformer {
                 ClassTransform.transformingMethodBodies(
                         method -> method.code().stream()
                                 .flatMap(CodeModel::elementStream)
-                                .anyMatch(element -> readsClock(element) || usesDisk(element)),
+                                .anyMatch(element -> readsClock(element) || usesDisk(element) || readsBatch(element)),
                         FaultAgent::redirect));
     }
 
@@ -106,7 +122,16 @@ public final class FaultAgent implements ClassFileTransformer {
                 && DISK_CALLS.contains(call.name().stringValue());
     }
 
+    private static boolean readsBatch(CodeElement element) {
+        return element instanceof InvokeInstruction call
+                && call.owner().name().equalsString(BATCH_READER)
+                && call.name().equalsString("read");
+    }
+
     private static void redirect(CodeBuilder code, CodeElement element) {
+        if (readsBatch(element)) {
+            code.invokestatic(ClassDesc.of(FaultAgent.class.getName()), "awaitStall", MethodTypeDesc.of(CD_void));
+        }
         if (usesDisk(element)) {
             code.invokestatic(ClassDesc.of(FaultAgent.class.getName()), "awaitDisk", MethodTypeDesc.of(CD_void));
         }

@@ -49,6 +49,11 @@ public final class FaultAgents {
         set(node, FaultAgent.DISK_DELAY, delay);
     }
 
+    /// Has a node's disk answer nothing for so long in every four seconds.
+    public void stallDisk(String node, Duration stall) {
+        set(node, FaultAgent.DISK_STALL, stall);
+    }
+
     private void set(String node, int place, Duration value) {
         Unchecked.get(() -> FaultAgent.map(folder.resolve(node))).putLong(place, value.toMillis());
     }

@@ -37,6 +37,9 @@ final class Case {
     /// Whether some of the workers and brokers stutter, from the steady phase on. See [Weather].
     boolean roughWeather;
 
+    /// For how long in every four seconds the workers' disks answer nothing.
+    Duration diskStall = Duration.ZERO;
+
     int lanes = 4;
     /// Of each later stage, or 0 for the default.
     int exchangeLanes;
@@ -104,7 +107,7 @@ final class Case {
     }
 
     String setUp() {
-        return "%d workers of %d threads and %s, %d lanes, %d bins%s, %s, %d vehicles, %s of state, %s%s%s"
+        return "%d workers of %d threads and %s, %d lanes, %d bins%s, %s, %d vehicles, %s of state, %s%s%s%s"
                 .formatted(
                         workers,
                         threads,
@@ -117,6 +120,7 @@ final class Case {
                         Values.sizeText(stateBytes),
                         backlog > 0 ? "a backlog of " + backlog + " on " + cores + " cores" : rate + " events/s",
                         brokers == 3 ? "" : ", " + brokers + " brokers",
-                        roughWeather ? ", in rough weather" : "");
+                        roughWeather ? ", in rough weather" : "",
+                        diskStall.isZero() ? "" : ", disks that stall for " + diskStall.toMillis() + " ms in 4 s");
     }
 }

@@ -16,6 +16,7 @@ import dev.tidewater.node.job.JobCreation;
 import dev.tidewater.node.local.Blueprint;
 import dev.tidewater.node.local.Directory;
 import dev.tidewater.node.local.LocalCluster;
+import dev.tidewater.tools.FaultAgents;
 import dev.tidewater.tools.Machine;
 import dev.tidewater.tools.Shard;
 import dev.tidewater.tools.SignalledProcess;
@@ -106,6 +107,9 @@ final class Tidewater implements Engine {
             if (spec.needsFrailWorker()) {
                 frail.equip(nodes, config);
             }
+            if (!spec.diskStall.isZero()) {
+                stallDisks();
+            }
             seedIfWanted(config);
         });
         Layout layout = cluster.layout();
@@ -120,6 +124,17 @@ final class Tidewater implements Engine {
         spool = new FileSpool(rig.dir());
         verifier = new Verifier(layout, archive, spool, Shard.ALL, rig.traffic().patience())
                 .startingFrom(() -> Unchecked.get(cluster::openStore));
+    }
+
+    private void stallDisks() {
+        FaultAgents agents = Unchecked.get(() -> new FaultAgents(nodes.dir()));
+        for (int i = 0; i < spec.workers + (spec.spare ? 1 : 0); i++) {
+            new Directory(nodes.dir())
+                    .readConfig()
+                    .with("worker-" + i, Setting.JAVA_OPTIONS.name(), FaultAgents.JAVA_OPTION)
+                    .write();
+            agents.stallDisk("worker-" + i, spec.diskStall);
+        }
     }
 
     private void seedIfWanted(Config config) {

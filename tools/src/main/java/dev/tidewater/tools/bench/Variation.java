@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.tidewater.kafka.replicas.Placement;
 import dev.tidewater.tools.Converters;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /// Options that change every case's set-up. Each result states the set-up that it really had.
 final class Variation {
     private static final int FEWEST_VEHICLES = 100;
+    private static final Duration LONGEST_STALL = Duration.ofSeconds(3);
 
     @Option(
             names = "--scale",
@@ -67,6 +69,13 @@ final class Variation {
             description = "Seeds the state as checkpoints, in place of a prefill. Default: in C1, D1 to D3 and M2-40g.")
     private boolean seeded;
 
+    @Option(
+            names = "--disk-stall",
+            paramLabel = "TIME",
+            converter = Converters.ToDuration.class,
+            description = "Has the workers' disks answer nothing for so long in every 4 s.")
+    private Duration diskStall = Duration.ZERO;
+
     Case applyTo(Case spec) {
         if (!(scale > 0 && scale <= 100)) {
             throw new IllegalArgumentException("--scale must be above 0 and at most 100.");
@@ -90,6 +99,10 @@ final class Variation {
                     spec.name + " is checked from one broker's files, so it needs exactly three.");
         }
         spec.extraWarmUpSeconds += extraWarmUpSeconds;
+        if (diskStall.compareTo(LONGEST_STALL) > 0) {
+            throw new IllegalArgumentException("--disk-stall must be at most 3s.");
+        }
+        spec.diskStall = diskStall;
         spec.seeded |= seeded;
         if (spec.seeded && spec.backlog > 0) {
             throw new IllegalArgumentException("--seeded does not go with " + spec.name + ", which times a backlog.");
