@@ -51,7 +51,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folders", nargs="+", type=pathlib.Path, help="that hold the machines' results, at any depth")
     for role in ROLES:
-        parser.add_argument("--" + role, type=size, required=True, metavar="COUNT[xCORES]")
+        parser.add_argument("--" + role, type=size, required=role != "stores", default=(0, None), metavar="COUNT[xCORES]")
     options = parser.parse_args()
     found = [json.loads(text) for folder in options.folders for path in folder.rglob("qualify.json") if (text := path.read_text())]
     try:

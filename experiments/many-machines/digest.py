@@ -76,7 +76,27 @@ def cluster(rows, phase):
         "demoted": sorted({worker["name"] for worker in workers if worker.get("demoted")}),
         "grown": {name: statuses[-1][name] - before[-1][name] for name in ("handoffs", "handoffsFellBack")},
         "at_end": {name: statuses[-1][name] for name in ("movesPending", "binsWithoutStandby")},
+        "store_bytes": store_growth(before[-1], statuses[-1]),
+        "state_bytes": {worker["name"]: worker["stateBytes"] for worker in before[-1]["workers"] if worker["alive"]},
+        "protected_s": protected_after(rows, phase),
     }
+
+
+def store_growth(first, last):
+    """The bytes for each use of the store, of the workers that both statuses account for."""
+    before, after = ({each["name"]: (each.get("account") or {}).get("store") for each in status["workers"] if each["alive"]} for status in (first, last))
+    return histogram.merge(
+        {use: max(0, totals["bytes"] - before[name].get(use, {}).get("bytes", 0)) for use, totals in uses.items()}
+        for name, uses in after.items()
+        if uses and before.get(name)
+    )
+
+
+def protected_after(rows, phase):
+    """The seconds until no move is pending and every bin has a warm standby, once that has not been so. It may be in a later phase."""
+    later = [(row["second"], row["status"]["movesPending"] + row["status"]["binsWithoutStandby"]) for row in rows if row["second"] > phase["from"]]
+    troubled = next((second for second, lacking in later if lacking and second <= phase["to"]), None)
+    return 0 if troubled is None else next((second - phase["from"] for second, lacking in later if second > troubled and not lacking), None)
 
 
 def last_handoffs(steps, phase, zero):
@@ -144,6 +164,10 @@ class Records:
         found = re.search(r"Sent ([\d,]+) events, and received ([\d,]+) of ([\d,]+)", self.text(name))
         return found and dict(zip(("sent", "received", "due"), (int(each.replace(",", "")) for each in found.groups())))
 
+    def checked(self):
+        found = re.search(r"([\d,]+) inputs,", self.text("verify.txt"))
+        return int(found[1].replace(",", "")) if found else 0
+
     def traced(self):
         rows = [list(map(int, line.split())) for name in ("floor.trace", "run.trace") for line in self.text(name).splitlines()]
         return [(due / 10**6 - self.zero, *marks) for due, *marks in rows if len(marks) == 4]
@@ -172,6 +196,8 @@ class Records:
             "evictions": [{"node": node, "second": second, "reason": reason} for node, second, reason in sorted(evictions)],
             "orders": self.rows("orders.jsonl"),
             "owners": self.json("owners.json"),
+            "last_owners": self.json("last-owners.json"),
+            "prepared": self.json("prepared.json"),
         }
 
     def digest(self):
@@ -188,7 +214,7 @@ class Records:
             "pauses": self.pauses(),
             "floor": self.totals("floor.txt"),
             "load": self.totals("run.txt"),
-            "verify": self.text("verify-code.txt") and {"code": self.json("verify-code.txt"), "said": self.text("verify.txt").strip()[-300:]},
+            "verify": self.text("verify-code.txt") and {"code": self.json("verify-code.txt"), "said": self.text("verify.txt").strip()[-300:], "inputs": self.checked()},
         }
 
 

@@ -51,7 +51,7 @@ def print_method(run):
     print(f"# Where the time went: {about['build']}, profile `{about['profile']}`\n")
     print(f"{about['rate']:,} events/s, {about['vehicles']:,} vehicles, {about['state']} of state, {about['lanes']} lanes, {about['bins']:,} bins, seed {about['seed']}.",
           *([f"Also `{' '.join(about['settings'].split())}`."] if about["settings"].strip() else []))
-    print("Nodes on machines:", ", ".join(f"{role} {about['counts'][role]} on {len(run.machines(role))}" for role in ROLES) + ". Latencies are in ms, and up to 2% too high.")
+    print("Nodes on machines:", ", ".join(f"{role} {about['counts'][role]} on {len(run.machines(role))}" for role in ROLES if about["counts"][role]) + ". Latencies are in ms, and up to 2% too high.")
     if offsets := run.gathered("offsets"):
         print(f"Clocks were {'' if about['clocks_set'] else '**not** '}set. Those of the brokers and the load differed from the reference by at most",
               f"{max(abs(ahead) for ahead, _ in offsets) / 1000:.1f} ms, give or take {max(error for _, error in offsets) / 1000:.1f}. That is the error of alerts, windows and a score's parts.")
@@ -123,6 +123,26 @@ def print_faults(run):
         print(f"- The JVM of {each['node']} paused for {each['ms']} ms at {each['second']} s, for {each['kind']}.")
 
 
+def print_state(run):
+    print("\n## State, and who fetches what\n")
+    if prepared := run.leader.get("prepared"):
+        print(f"Preparing took {prepared['seconds']} s. By then, workers had copied {prepared['copiedGb']:,} GB, and {prepared['binsWithoutStandby']:,} bins lacked a standby.")
+    if not run.about["counts"]["store"]:
+        print("The state was seeded. The store is a stand-in for S3 on the workers' machines, with one copy, no login and no syncing.")
+    pairs = [sum(map(len, run.leader.get(name) or [])) or None for name in ("owners", "last_owners")]
+    print(f"(Worker, lane) pairs in which the worker owned bins, at the start; at the end: {cell(pairs)}. Those fetched are estimated from bytes.")
+
+    def row(phase):
+        cluster, ratio = run.cluster(phase), run.uploaded_ratio(phase)
+        protected = cluster.get("protected_s")
+        return [phase["name"], sum(cluster.get("state_bytes", {}).values()) / 1e9, "**Never**" if cluster and protected is None else protected,
+                [cluster.get("store_bytes", {}).get(use, 0) / 1e6 for use in ("CHECKPOINT", "COPY", "RECOVERY", "AWAITED")],
+                None if ratio is None else f"{ratio:.2f}", spread([rate / 1e6 for rate in run.rates("worker", phase, "fetched")]), run.pairs_fetched(phase)]
+
+    table(["Phase", "Owned state, GB", "Until moves had ended and all had standbys, s", "MB uploaded; copied; recovered; read while output waited",
+           "Uploaded, over the drained state", "MB/s that a worker's machine fetched: half; 90%; last", "Pairs fetched"], map(row, run.phases[1:]))
+
+
 def print_machines(run):
     print("\n## What the machines did\n\nThese are percents of their processors' time, in a move until 90% of its workers were done.")
 
@@ -134,7 +154,7 @@ def print_machines(run):
                 [mean(each["rates"].get(name, 0) / 1e6 for each in samples) for name in ("sent", "received", "written")]]
 
     table(["Phase", "Role", "Computing", "Sending, and the rest of the kernel", "Waiting for a disk", "Stolen", "Idle", "Stolen: half; 90%; last",
-           "p99 of waking late, ms: half; 90%; last", "MB/s sent; received; written"], (row(phase, role) for phase in run.phases for role in ROLES))
+           "p99 of waking late, ms: half; 90%; last", "MB/s sent; received; written"], (row(phase, role) for phase in run.phases for role in ROLES if run.machines(role)))
 
     def threads(phase, role):
         machines = run.machines(role)
@@ -195,7 +215,7 @@ def main(folders):
         run = Run.read(map(pathlib.Path, folders))
     except ValueError as error:
         return str(error)
-    for section in print_method, print_limits, print_parts, print_tails, print_faults, print_machines, print_requests, print_load:
+    for section in print_method, print_limits, print_parts, print_tails, print_faults, print_state, print_machines, print_requests, print_load:
         section(run)
     return 1 if run.doubts() else 0
 

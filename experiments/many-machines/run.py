@@ -108,8 +108,24 @@ class Run:
         """Seconds until the last handoff of each worker that is drained, or that gets its share back."""
         side = "from" if "drain" in phase["events"] else "to" if "return" in phase["events"] else None
         last = self.leader["handoffs"].get(phase["name"], {}).get(side, {})
-        drained = {order["call"].partition("drain?worker=")[2] for order in self.leader["orders"]}
-        return {worker: second for worker, second in last.items() if worker in drained}
+        return {worker: second for worker, second in last.items() if worker in self.drained()}
+
+    def drained(self):
+        return {order["call"].partition("drain?worker=")[2] for order in self.leader["orders"]}
+
+    def uploaded_ratio(self, phase):
+        """All checkpoints' bytes in a drain's phase, the usual ones too, over the drained workers' state."""
+        cluster = self.cluster(phase)
+        state = sum(size for worker, size in cluster.get("state_bytes", {}).items() if worker in self.drained())
+        return cluster["store_bytes"].get("CHECKPOINT", 0) / state if state and "drain" in phase["events"] else None
+
+    def rates(self, role, phase, name):
+        return [found["rates"].get(name, 0) for each in self.machines(role) if (found := each["machine"].get(phase["name"]))]
+
+    def pairs_fetched(self, phase):
+        """How many lanes' worth of input the workers fetched together. Their exchanges and scans count too."""
+        sent = sum(self.rates("load", phase, "sent"))
+        return sum(self.rates("worker", phase, "fetched")) / sent * self.about["lanes"] if sent else None
 
     def copy_bytes(self, phase):
         orders = [order for order in self.leader["orders"] if phase["from"] <= order["second"] < phase["to"]]
@@ -118,7 +134,7 @@ class Run:
     def move_limit(self, phase):
         """The least seconds to copy a move's bytes over the links of the store or of those who get them, and hand over."""
         takers = {self.by_node[worker]["host"] for worker in self.leader["handoffs"].get(phase["name"], {}).get("to", {}) if worker in self.by_node}
-        links = min(len(takers), self.about["counts"]["store"])
+        links = min(len(takers), self.about["counts"]["store"] or len(takers))
         handoff_ms = self.limit(phase, SCORE_TRIPS)[0]
         return self.copy_bytes(phase) / (links * self.link) + handoff_ms / 1000 if links and self.link and handoff_ms else None
 
@@ -174,6 +190,9 @@ class Run:
         found += [f"`verify` ended with {check['code']} on {host}: {' '.join(check['said'].split())}" for host, check in checks.items() if check["code"] != 0]
         if len(checks) < self.about["checkers"]:
             found.append(f"Only {len(checks)} of {self.about['checkers']} shards of `verify` have run.")
+        checked, sent = sum(check["inputs"] for check in checks.values()), sum(each["load"]["sent"] for each in self.machines("load") if each["load"])
+        if checked < sent:
+            found.append(f"`verify` covered {checked:,} inputs, and {sent:,} were sent.")
         harmed = {fault["event"] for fault in self.gathered("faults")}
         found += [
             f"The event {event} harmed no node."

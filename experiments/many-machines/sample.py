@@ -8,6 +8,7 @@ import glob
 import json
 import os
 import re
+import subprocess
 import sys
 import time
 
@@ -56,6 +57,12 @@ def traffic():
     return {"received": row[0], "sent": row[8], "written": 1024 * int(re.search(r"pgpgout (\d+)", read("/proc/vmstat"))[1])}
 
 
+def fetched():
+    """What the open connections to brokers have received."""
+    sockets = subprocess.run(["ss", "-Htin", "dport", "=", ":9092"], capture_output=True, text=True).stdout
+    return {"fetched": sum(map(int, re.findall(r"bytes_received:(\d+)", sockets)))}
+
+
 def naps(until, nap_s):
     """Sleeps again and again until a Unix time, and returns how late it woke."""
     late_us = []
@@ -72,4 +79,4 @@ if __name__ == "__main__":
     for second in range(first, last + 1, INTERVAL_S):
         # Shorter naps would keep a processor awake, and so hide what they measure.
         wake = naps(second, 0.02)
-        print(json.dumps({"second": second, "wake": wake, "ticks": ticks(), "totals": traffic() | threads()}), flush=True)
+        print(json.dumps({"second": second, "wake": wake, "ticks": ticks(), "totals": traffic() | fetched() | threads()}), flush=True)

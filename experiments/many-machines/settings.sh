@@ -1,11 +1,11 @@
 # shellcheck shell=bash disable=SC2034,SC1090,SC1091
 # The settings of a run, and this machine's part in it, for host.sh. The environment overrides each default, and later
-# steps keep what `prepare` was given.
+# steps keep what `start` was given.
 
 [ ! -e "$DIR/settings" ] || . "$DIR/settings"
 . "${MACHINES:?names the file that assign.py wrote}" || exit
 read -ra brokers <<<"$BROKERS"
-read -ra stores <<<"$STORES"
+read -ra stores <<<"${STORES:-}"
 read -ra coordinators <<<"$COORDINATORS"
 read -ra clients <<<"$CLIENTS"
 read -ra machines <<<"$WORKERS"
@@ -43,17 +43,22 @@ default SEED 1
 # A machine's workers share half of its memory, which leaves room for a checker.
 sharing=$(((workers + ${#machines[@]} - 1) / ${#machines[@]}))
 default WORKER_MEMORY "$(awk -v sharing=$sharing '/MemTotal/ {printf "%dm", $2 / 2048 / sharing}' /proc/meminfo)"
-default COORDINATOR_MEMORY $((workers > 100 ? 4 : 1))g
+default COORDINATOR_MEMORY $((workers > 100 ? 6 : 1))g
 default BROKER_HEAP "-Xms1g -XX:SoftMaxHeapSize=1g -Xmx3g"
 default CHECKER_HEAP 2500m
+
+# The product's limit on all copies together is for a store that does not grow with the workers.
+default CLUSTER_COPY_RATE $((${#stores[@]} || workers < 80 ? 8 : workers / 10))g
 
 # Phases, as EVENT:SECONDS. Events that are joined by `+` share a phase. script.sh says what each does.
 default SCRIPT "steady:30 drain:60 return:40 pause:20 kill:20 slow-worker:30 slow-broker:30 rush:90 loss:40"
 default WARM_UP 30
-# The seconds that a step may take to reach every machine and start its programs.
-default LEAD $((15 + 5 * sharing + (${#brokers[@]} + ${#machines[@]}) / 20))
+# The seconds from the end of `prepare`, or from the call of a later `measure`, until the floor's load begins.
+default LEAD $((5 + 5 * sharing))
 # After so many seconds, `prepare` and `verify` give up.
 default PATIENCE 540
+# The load begins so many seconds after the job runs, even if some bins still lack a standby.
+default STANDBY_PATIENCE 120
 # With 1, each machine's clock is set to the last coordinator's. That makes the times of alerts and windows, and a score's
 # parts, right to half a round trip. It is off because it changes the clock for every program, so turn it on only on
 # machines that do nothing else. See journal/one-tool-for-large-runs.md.
@@ -80,6 +85,7 @@ place() {
 among() { place "$@" >/dev/null; }
 directs() { [ "$HOST" = "${coordinators[0]}" ]; }
 timekeeper=${coordinators[-1]}
+keeps_time() { [ "$HOST" = "$timekeeper" ]; }
 
 # The numbers of this machine's workers. Neighbours own parts of one lane, and share a machine.
 own_workers() {

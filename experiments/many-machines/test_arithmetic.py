@@ -52,7 +52,7 @@ def whole_run(*changed):
     machines = [
         leader, load(0, [10] * 500), load(1, [10] * 495), load(2, [900] * 5), machine("store-0"), machine("store-1"),
         *(machine(f"broker-{index}", lanes=[[0], [1], [2]]) for index in range(3)),
-        machine("worker-0", verify={"code": 0, "said": "PASSED"}), machine("worker-1"), machine("worker-2"),
+        machine("worker-0", verify={"code": 0, "said": "PASSED", "inputs": 15}), machine("worker-1"), machine("worker-2"),
     ]
     return Run(list({each["host"]: each for each in [*machines, *changed]}.values()))
 
@@ -89,6 +89,22 @@ class Arithmetic(unittest.TestCase):
             for state, cut_ms in (("COMPLETED", 1_014_500), ("COMPLETED", 1_012_000), ("ROLLED_BACK", 1_020_000), ("COMPLETED", 1_030_000), ("PENDING", None))
         ]
         self.assertEqual(digest.last_handoffs(steps, DRAIN, 1000), {"from": {"a": 4.5}, "to": {"b": 4.5}})
+
+    def test_protection_counts_from_the_phases_start_until_the_first_whole_status_after_trouble(self):
+        def after(*lacking):
+            rows = [{"second": 12 + 10 * turn, "status": {"movesPending": steps, "binsWithoutStandby": bins}} for turn, (steps, bins) in enumerate(lacking)]
+            return digest.protected_after(rows, DRAIN)
+
+        # The rows are at 12, 22, 32 and 42, and the phase is from 10 to 30.
+        self.assertEqual(after((0, 0), (3, 0), (0, 5), (0, 0)), 32)
+        self.assertEqual(after((0, 0), (0, 0), (0, 5), (0, 0)), 0)
+        self.assertIsNone(after((3, 0), (0, 5)))
+
+    def test_the_stores_bytes_leave_out_a_worker_that_has_gone_or_come(self):
+        def status(**uploaded):
+            return {"workers": [{"name": name, "alive": True, "account": {"store": {"CHECKPOINT": {"bytes": size}}}} for name, size in uploaded.items()]}
+
+        self.assertEqual(digest.store_growth(status(a=10, b=20, gone=500), status(a=11, b=25, come=700)), {"CHECKPOINT": 6})
 
     def test_processor_time_is_split_between_two_samples(self):
         samples = {"10": ticks(user=500), "30": ticks(user=530, nice=10, system=20, softirq=10, iowait=10, steal=20, idle=100)}
@@ -140,7 +156,8 @@ class Wholeness(unittest.TestCase):
     def test_whatever_is_missing_or_wrong_is_a_doubt(self):
         for changed, doubt in (
             (machine("worker-0"), "Only 0 of 1 shards"),
-            (machine("worker-0", verify={"code": 124, "said": ""}), "ended with 124"),
+            (machine("worker-0", verify={"code": 124, "said": "", "inputs": 0}), "ended with 124"),
+            (machine("worker-0", verify={"code": 0, "said": "PASSED", "inputs": 14}), "covered 14 inputs, and 15 were sent"),
             (machine("load-1"), "load-1 did not finish"),
             (machine("load-1", load={"sent": 9, "received": 7, "due": 9}), "never got 2 scores"),
             (load(1, []) | {"latency": {}}, "In 1.drain, the load sent only 67 events/s"),

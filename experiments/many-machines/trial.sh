@@ -1,8 +1,9 @@
 # shellcheck shell=bash disable=SC2154
-# The steps prepare, measure and verify, for host.sh.
+# The steps start, measure and verify, for host.sh.
 
 # How long after the end of its sending a load may wait for scores.
-LAST_SCORES_S=60
+LAST_SCORES_S=40
+STATUS_INTERVAL_S=2
 
 # A heap that grows would stall on fresh pages, and that would look like the job's latency.
 # load SECONDS OPTION...   gives up after so long.
@@ -15,48 +16,6 @@ load() {
         --seed "$SEED" $LOAD_OPTIONS "${@:2}" 2>>"$LOGS/load.log"
 }
 until_second() { echo $((zero + $1 - EPOCHSECONDS)); }
-
-keeps_time() { [ "$HOST" = "$timekeeper" ]; }
-serve_clock() { end clock && launch clock python3 -B "$here/clock.py" serve "$1"; }
-
-# Prints the brokers of each of its partitions.
-await_topic() {
-    timeout $((PATIENCE > SECONDS ? PATIENCE - SECONDS : 1)) "${small_java[@]}" "$here/Topics.java" "$bootstrap" replicas "$1" 2>"$LOGS/topics.log" ||
-        fail "$1 did not appear. $(head -n 1 "$LOGS/topics.log")"
-}
-
-prepare() {
-    read_script
-    rm -f "$RESULTS"/{digest.json.xz,logs.txt.xz}
-    trap keep_logs EXIT
-    configure
-    keep_settings
-    if keeps_time || among "${brokers[@]}"; then serve_clock 0; fi
-    if [ "$SET_CLOCKS" = 1 ] && ! keeps_time; then python clock set "$timekeeper" "$PATIENCE" || fail "The clock was not set."; fi
-    start
-    if directs; then
-        retry tidewater load --floor --duration 0s
-        retry status_has ".running and (.workers | length) == $workers"
-        echo "Running after $SECONDS s."
-    fi
-    if among "${brokers[@]}"; then await_topic fleet.telemetry >"$LOGS/lanes.json"; fi
-    if among "${machines[@]}"; then await_topic fleet.floor.out >/dev/null && start_relays; fi
-    among "${clients[@]}" || return 0
-    retry status_has .running
-    load $((PATIENCE - SECONDS)) --prefill --duration 0s --patience 3m || fail "The prefill failed: $(tail -n 2 "$LOGS/load.log")"
-    retry status_has '.binsWithoutStandby == 0 and .movesPending == 0'
-    [ "$HOST" != "${clients[0]}" ] || python clock link "$timekeeper" >"$DIR/link.json"
-    echo "Prefilled after $SECONDS s."
-}
-
-# A bare relay stands in for each worker, on its machine. It copies only what comes after its start, so it is started a step early.
-start_relays() {
-    local index
-    for index in $(own_workers); do
-        JAVA_TOOL_OPTIONS="-Xms256m -Xmx256m -XX:+AlwaysPreTouch" launch "relay-$index" "$KIT/$BUILD/bin/tidewater" \
-            load relay --config "$DIR/fleet.conf" --shard "$index/$workers" --duration 1d
-    done
-}
 
 floor() {
     local index
@@ -80,10 +39,16 @@ trace() {
 
 poll_status() {
     local second
-    for ((second = FLOOR_FROM; second <= END; second += 5)); do
+    for ((second = 0; second <= END; second += STATUS_INTERVAL_S)); do
+        ((EPOCHSECONDS < zero + second + STATUS_INTERVAL_S)) || continue
         at $second && echo "{\"second\":$((zero + second)),\"status\":$(call GET status | grep . || echo null)}"
     done | gzip -1 >"$LOGS/status.jsonl.gz"
     call GET moves >"$LOGS/moves.json"
+    owners_by_lane >"$LOGS/last-owners.json"
+}
+
+owners_by_lane() {
+    call GET 'owners?stage=0' | jq -c --argjson size $(((BINS + LANES - 1) / LANES)) 'group_by(.bin / $size | floor) | map(map(.worker) | unique)'
 }
 
 # Starts the instruments, which all end by themselves.
@@ -99,8 +64,7 @@ observe() {
         { trace floor fleet.floor.in fleet.floor.out 7 $FLOOR_TO && trace run fleet.telemetry fleet.scores 6 $((END + 2)); } &
     fi
     if directs; then
-        call GET 'owners?stage=0' | jq -c --argjson size $(((BINS + LANES - 1) / LANES)) \
-            'group_by(.bin / $size | floor) | map(map(.worker) | unique)' >"$LOGS/owners.json"
+        owners_by_lane >"$LOGS/owners.json"
         poll_status &
     fi
 } 2>>"$LOGS/instruments.log"
@@ -121,8 +85,12 @@ describe() {
             phases: [inputs | split(" ") | {name: .[0], from: (.[1] | tonumber), to: (.[2] | tonumber), events: .[3:]}]})}'
 }
 
-# The ends of the logs, cut short so that hundreds of machines' results stay small.
-keep_logs() { tail -v -c 100000 "$LOGS"/*.{log,txt} 2>/dev/null | xz >"$RESULTS/logs.txt.xz"; }
+# Most logs are cut short, so that hundreds of machines' results stay small. The coordinators' records are kept whole.
+keep_logs() {
+    tail -v -c 100000 "$LOGS"/*.{log,txt} 2>/dev/null | xz -1 >"$RESULTS/logs.txt.xz"
+    among "${coordinators[@]}" || return 0
+    (cd "$LOGS" && tar -cz coordinator-* ./*.json ./*.jsonl*) >"$RESULTS/coordinator.tar.gz" 2>/dev/null
+}
 digest() { python digest "$DIR" "$LOGS" "$KIT/$LOAD_BUILD/bin/tidewater" "$RESULTS/digest.json.xz"; }
 
 # Nothing is stopped here but the script's victims, so a machine that ends early cannot harm a load that ends late.
@@ -133,8 +101,9 @@ measure() {
     rm -f "$RESULTS/digest.json.xz"
     trap keep_logs EXIT
     if keeps_time; then serve_clock $(((EPOCHSECONDS + LEAD - FLOOR_LOAD + 9) / 10 * 10)); fi
-    zero=$(python clock zero "$timekeeper" 60) || fail "The run has begun without this machine, or not at all."
+    zero=$(python clock zero "$timekeeper" "$PATIENCE") || fail "The run has begun without this machine, or not at all."
     describe >"$LOGS/about.json"
+    say "The load runs from $(date -d "@$zero" +%T) to $(date -d "@$((zero + END))" +%T)."
     # A second measurement of one cluster has no relays yet.
     compgen -G "$DIR/relay-*.pid" >/dev/null || start_relays
     floor &
@@ -143,14 +112,22 @@ measure() {
     observe
     play
     wait $loading && answered=yes
+    if among "${clients[@]}"; then flag "sent-$zero-$HOST" -X PUT --data "" --retry 3; fi
+    if keeps_time; then
+        (PATIENCE=$((SECONDS + $(until_second $((END + LAST_SCORES_S + 5))))) && await_loads "sent-$zero")
+        flag "sent-$zero" -X PUT --data "" --retry 3
+    fi
     wait
     digest || fail "The digest failed."
     [ -v answered ] || fail "The load failed: $(tail -qn 1 "$LOGS/run.txt" "$LOGS/load.log")"
-    [ "$HOST" != "${clients[0]}" ] || tail -n 1 "$LOGS/run.txt"
+    if among "${clients[@]}"; then tail -n 1 "$LOGS/run.txt"; fi
 }
 
-# The first of the workers' machines check a lane each. The job runs on, so that its last windows close.
-checkers=("${machines[@]:0:LANES}")
+# A lane is checked on one of its workers' machines. The job runs on, so that its last windows close.
+checkers=()
+for ((index = 0, count = $(least "$LANES" ${#machines[@]}); index < count; index++)); do
+    checkers+=("${machines[index * ${#machines[@]} / count]}")
+done
 check() {
     local shard
     shard=$(place "${checkers[@]}") || return 0
@@ -163,8 +140,27 @@ verify() {
     zero=$(jq -e .run.zero "$LOGS/about.json") || fail "Nothing has been measured."
     among "${checkers[@]}" || return 0
     trap keep_logs EXIT
+    until flag "sent-$zero" || ((SECONDS > LAST_SCORES_S + 30)); do sleep 1; done
     check
     digest
     [ "$(cat "$LOGS/verify-code.txt")" = 0 ] || fail "Not verified: $(tail -n 1 "$LOGS/verify.txt")"
-    echo "Verified after $SECONDS s."
+}
+
+step() {
+    local began=$SECONDS outcome=well
+    (SECONDS=0 && "$1") || outcome=badly
+    say "$1 has ended $outcome, after $((SECONDS - began)) s."
+    [ $outcome = well ]
+}
+
+# The machines wait for each other, so that a whole run needs one command. What a failed measurement has sent is checked too.
+start() {
+    read_script
+    rm -f "$RESULTS"/{digest.json.xz,logs.txt.xz,coordinator.tar.gz}
+    configure
+    keep_settings
+    {
+        step prepare && { step measure; step verify; }
+        say "The run has ended."
+    } >"$RESULTS/progress.txt" 2>&1 </dev/null &
 }
