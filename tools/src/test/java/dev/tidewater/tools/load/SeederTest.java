@@ -69,7 +69,7 @@ class SeederTest {
                 assertThatThrownBy(() -> seeder.seed(new Shard(0, 2), Duration.ZERO))
                         .hasMessageContaining("Shard 1/2 has not written");
                 Unchecked.run(() -> seeder.seed(new Shard(1, 2), PATIENCE));
-                // After the first lane's tick, its record, and the second lane's tick.
+                // After each lane's tick, and the first lane's record.
                 for (int step = 0; step < 3; step++) {
                     assertThatThrownBy(() -> seeder.seed(new Shard(0, 2), PATIENCE, () -> {
                                 throw new IllegalStateException("interrupted");
