@@ -42,7 +42,7 @@ victims() {
     kill) worker $((workers * 6 / 10 + 1)) ;;
     slow-worker) worker $((workers * 8 / 10 + 1)) ;;
     slow-broker) jq -r '"broker-\(.[0][0])"' "$LOGS/lanes.json" 2>/dev/null ;;
-    loss) for index in $({ echo 5 && echo 6 && seq 25 20 "$workers"; } | head -n $((workers < 20 ? 1 : (workers + 10) / 20))); do worker "$index"; done ;;
+    loss) for index in $({ echo 5 && echo 6 && seq 25 20 "$workers"; } | head -n $((workers < 12 ? 1 : workers < 30 ? 2 : (workers + 10) / 20))); do worker "$index"; done ;;
     esac
 }
 
