@@ -103,7 +103,7 @@ class ArchitectureTest {
     @Test
     void aPartOfTheWorkerUsesOnlyEarlierOnes() {
         List<String> parts = List.of(
-                "schedule output context holding cursor checkpoint tenure reject combine lane report".split(" "));
+                "schedule output context holding cursor checkpoint tenure reject combine hedge lane report".split(" "));
         for (int i = 0; i < parts.size(); i++) {
             checkPart("core.worker", parts.get(i), String.join(" ", parts.subList(0, i + 1)));
         }

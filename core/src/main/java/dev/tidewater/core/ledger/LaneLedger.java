@@ -119,6 +119,9 @@ public final class LaneLedger {
             @JsonInclude(JsonInclude.Include.NON_NULL) OpenSenders.@Nullable Stored openSenders,
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean drifted,
 
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            List<Hedges.Group> hedges,
+
             @JsonInclude(JsonInclude.Include.NON_NULL) @JsonDeserialize(using = PackedCuts.Reader.class) @Nullable
             List<Cut> packedCuts) {
         Map<Integer, Cut> cutsByBin() {
@@ -140,6 +143,7 @@ public final class LaneLedger {
     private final CutOrigins origins;
     private final ExchangeCuts exchangeCuts;
     private final OpenSenders openSenders = new OpenSenders();
+    private final Hedges hedges = new Hedges();
     private final Cut firstCut;
     private final Rewinds firstRewinds;
 
@@ -270,6 +274,7 @@ public final class LaneLedger {
             case LedgerRecord.Searched(int rollback, Offsets stretch) ->
                 notedIf(rollback == rewinds.rollbackNumber(), () -> searches = searches.plus(stretch));
             case LedgerRecord.Drifted _ -> notedIf(true, () -> hasDrifted = true);
+            case LedgerRecord.Hedged hedged -> onHedged(hedged);
             case Evicted eviction -> onEvicted(eviction);
             case Fenced fenced -> onFenced(fenced);
             case Published publication -> onPublished(publication);
@@ -604,6 +609,7 @@ public final class LaneLedger {
         }
         rejections.prune(bin -> statuses.get(bin).previous().timeMs());
         stuck.prune(bin -> statuses.get(bin).previous().timeMs());
+        hedges.prune(bin -> statuses.get(bin).previous().timeMs());
         return Verdict.of(valid);
     }
 
@@ -642,8 +648,21 @@ public final class LaneLedger {
     }
 
     private Verdict onRejected(int by, Rejection rejection) {
+        boolean isOpen = !hedges.countOn(rejection.bin(), rejection.input().timeMs());
         return notedIf(
-                decides(by, rejection.bin()) && openSenders.areSettled(rejection.bin()), () -> reject(rejection));
+                isOpen && decides(by, rejection.bin()) && openSenders.areSettled(rejection.bin()),
+                () -> reject(rejection));
+    }
+
+    /// An eviction and an acceptance both take a writer's pins away.
+    private Verdict onHedged(LedgerRecord.Hedged hedged) {
+        boolean isInformed = hedged.rejections() == rejections.total();
+        return notedIf(
+                isInformed
+                        && !hasDrifted
+                        && hedged.bins().stream()
+                                .allMatch(bin -> status(bin).pins().containsKey(hedged.writer())),
+                () -> hedges.add(hedged.bins(), hedged.beforeMs()));
     }
 
     private void reject(Rejection rejection) {
@@ -674,6 +693,7 @@ public final class LaneLedger {
                         new Group(start.bins(), new BinStatus(generation, start.current(), start.previous()))));
         unscanned = all();
         openSenders.load(null);
+        hedges.load(null);
         List<Long> unexpiredFrom = resumed.unexpiredFrom();
         if (unexpiredFrom == null) {
             forgetOutput(all());
@@ -811,6 +831,10 @@ public final class LaneLedger {
     /// See [LedgerRecord.Drifted].
     public boolean hasDrifted() {
         return hasDrifted;
+    }
+
+    public Hedges hedges() {
+        return hedges;
     }
 
     public OpenSenders openSenders() {
@@ -984,6 +1008,7 @@ public final class LaneLedger {
                 searches.equals(Searches.NONE) ? null : searches,
                 openSenders.store(),
                 hasDrifted,
+                hedges.store(),
                 packs ? new PackedCuts(all) : null);
     }
 
@@ -1004,6 +1029,7 @@ public final class LaneLedger {
         unscanned = snapshot.unscanned();
         openSenders.load(snapshot.openSenders());
         hasDrifted = snapshot.drifted();
+        hedges.load(snapshot.hedges());
         cuts.load(widening.cuts(snapshot.cutsByBin()), snapshot.firedMs());
         origins.load(snapshot.origins());
         ceased.clear();

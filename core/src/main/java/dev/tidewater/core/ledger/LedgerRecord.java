@@ -197,6 +197,22 @@ public sealed interface LedgerRecord {
         }
     }
 
+    /// A follower has got through all of some bins' inputs before a time, and may send their records to the exchanges.
+    /// It counts unless the follower has missed a decision. See [Hedges].
+    ///
+    /// @param rejections the [Rejections#total] that it knew
+    /// @param lasts for the bins' other holders to compare their copies with
+    record Hedged(long writer, long rejections, BinSet bins, long beforeMs, List<Last> lasts)
+            implements LedgerRecord, Versioned {
+        /// The last record that is about to be sent to one exchange for a bin.
+        public record Last(int bin, Cut.Witness record) {}
+
+        @Override
+        public int format() {
+            return Hedges.FORMAT;
+        }
+    }
+
     /// Takes all rights from a writer. Its tenures last until it is fenced.
     record Evicted(long term, long writer, String reason) implements LedgerRecord {}
 
@@ -240,7 +256,7 @@ public sealed interface LedgerRecord {
     }
 
     /// Decides that an input is rejected. It counts if it comes from the bin's owner, once that tenure has started
-    /// and the [OpenSenders] are settled.
+    /// and the [OpenSenders] are settled, unless [Hedges] count on the input.
     record Rejected(int generation, Rejection rejection) implements LedgerRecord, Versioned {
         @Override
         public int format() {

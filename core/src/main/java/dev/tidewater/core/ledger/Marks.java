@@ -78,6 +78,15 @@ public final class Marks {
         return digests[bin * channels + channel];
     }
 
+    /// The bin's counts and digests.
+    public Cut cut(int bin) {
+        Long[] counts = new Long[channels];
+        Integer[] known = new Integer[channels];
+        Arrays.setAll(counts, channel -> records(bin, channel));
+        Arrays.setAll(known, channel -> digest(bin, channel));
+        return new Cut(timeMs(bin), Arrays.asList(counts), Arrays.asList(known));
+    }
+
     void add(Mark mark, BinSet valid) {
         valid.stream().forEach(bin -> places[bin] = mark.place());
         for (Mark.Progress progress : mark.progress()) {

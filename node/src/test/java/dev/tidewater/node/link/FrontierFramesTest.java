@@ -24,6 +24,7 @@ class FrontierFramesTest {
             7L,
             List.of(new Order(new LaneId(0, 3), new SourceOrder(SourceOrder.Mode.WAITING, 10, 11))),
             List.of(),
+            null,
             null);
 
     @Test
@@ -47,7 +48,7 @@ class FrontierFramesTest {
                 Slice.of(new byte[] {11}),
                 Slice.of(new byte[] {12}));
         Frontiers report =
-                new Frontiers(List.of(), List.of(), 7L, List.of(), List.of(), new Relayed(9, 8, List.of(copy)));
+                new Frontiers(List.of(), List.of(), 7L, List.of(), List.of(), new Relayed(9, 8, List.of(copy)), null);
         byte[] bytes = HexFormat.of().parseHex("0107000000" + "090801" + "0003020105" + "020a020b020c");
 
         assertThat(FrontierFrames.write(report)).isEqualTo(bytes);

@@ -37,6 +37,7 @@ import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.cursor.Cursor;
 import dev.tidewater.core.worker.cursor.Cursors;
 import dev.tidewater.core.worker.cursor.SpareForwarder;
+import dev.tidewater.core.worker.hedge.Hedger;
 import dev.tidewater.core.worker.holding.BinChanges;
 import dev.tidewater.core.worker.holding.Holding;
 import dev.tidewater.core.worker.output.AckBarrier;
@@ -75,6 +76,7 @@ public final class LaneWorker implements AutoCloseable {
     public final LaneInput input;
     public final BinRunner runner;
     public final EvictionCheck confirmation;
+    public final Hedger hedger;
     private final DoubtedSinks doubted;
     private final Combiner combiner;
     private final WriterContext context;
@@ -126,6 +128,7 @@ public final class LaneWorker implements AutoCloseable {
         this.holdings = new LaneHoldings(context, id, outlet, loader);
         this.tenures = new Tenures(context, id, ledger, outlet, controls, loader, holdings);
         this.rejecter = new Rejecter(context, id, ledger, runner, holdings, cursors, loader, controls);
+        this.hedger = new Hedger(context, id, ledger, cursors, outlet, controls);
         this.spare = new SpareForwarder(context, id, ledger, input, outlet, doubted);
         this.marker = new Marker(context, id, ledger, cursors, outlet, controls, holdings.changes);
         this.checkpointer = new Checkpointer(context, id, ledger, cursors, outlet, marker, holdings.changes);
@@ -200,6 +203,7 @@ public final class LaneWorker implements AutoCloseable {
             controls.record(checkpointer.advance(nowMs));
         }
         marker.advance(nowMs);
+        hedger.advance(nowMs);
         if (nowMs - lastTickMs >= TICK_INTERVAL_MS && untilTickMs() <= 0) {
             lastTickMs = nowMs;
             controls.appendToLane(new Control.Tick());
@@ -214,6 +218,7 @@ public final class LaneWorker implements AutoCloseable {
                 count++) {
             heedTakeover();
             rejecter.onRecord(entry);
+            hedger.onRecord(entry);
             saver.onRecord(entry.record());
             exports.onRecord(entry.record());
             if (isInformed && !isEvicted()) {
@@ -225,6 +230,9 @@ public final class LaneWorker implements AutoCloseable {
                             .forEach(loader::load);
                 } else if (entry.record() instanceof LedgerRecord.Marked marked) {
                     tenures.onMarked(marked.mark().bins());
+                } else if (entry.record() instanceof LedgerRecord.Hedged hedged
+                        && entry.verdict().valid()) {
+                    tenures.onHedged(hedged);
                 }
             }
         }
@@ -470,6 +478,7 @@ public final class LaneWorker implements AutoCloseable {
         cursors.await(roles.awaited());
         checkpointer.setCovered(roles.covered());
         tenures.setTrusted(roles.isTrusted());
+        hedger.setTrusted(roles.isTrusted());
     }
 
     /// Takes its roles for all lanes, of which this may be none.
@@ -524,6 +533,7 @@ public final class LaneWorker implements AutoCloseable {
     /// to a summary, as a new one does.
     public void pause() {
         isInformed = false;
+        hedger.pause();
         ledgerReader.pause();
         renewal.advance();
     }

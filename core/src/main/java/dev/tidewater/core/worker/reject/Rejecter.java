@@ -146,6 +146,7 @@ public final class Rejecter implements AutoCloseable {
                 onRejected(rejected.rejection());
                 heedHangs();
             }
+            case LedgerRecord.Hedged _ -> reopenOvertaken();
             case LedgerRecord.Hung _, LedgerRecord.Failing _ -> heedHangs();
             case LedgerRecord.Retry retry ->
                 suspects.waiting().stream()
@@ -156,6 +157,15 @@ public final class Rejecter implements AutoCloseable {
                 sentCheck.onSuccession(lastRecordMs);
             default -> {}
         }
+    }
+
+    /// A rejection that is on its way will not count, if a standby has got through its input first.
+    private void reopenOvertaken() {
+        cases.forEach((suspect, open) -> {
+            if (ledger.hedges().countOn(suspect.bin, suspect.id.timeMs())) {
+                open.proposedIn = NO_GENERATION;
+            }
+        });
     }
 
     /// A copy that may have got through the input is loaded again.

@@ -109,7 +109,8 @@ class RelayedRecordsTest {
                 WRITER,
                 List.of(),
                 List.of(),
-                new Relayed(first, acknowledged, records)));
+                new Relayed(first, acknowledged, records),
+                null));
     }
 
     private void run() {
