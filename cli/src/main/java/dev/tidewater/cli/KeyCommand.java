@@ -32,9 +32,13 @@ final class KeyCommand extends ClusterAction {
     @Override
     void run(Operator operator) {
         KeyView view = operator.key(
-                stage.matches("[0-9]{1,9}") ? Integer.parseInt(stage) : numberOf(stage, operator.top()),
-                hex ? parse("KEY", key, HexFormat.of()::parseHex) : key.getBytes(UTF_8));
+                numberOf(stage, operator), hex ? parse("KEY", key, HexFormat.of()::parseHex) : key.getBytes(UTF_8));
         show(view, () -> inWords(view));
+    }
+
+    /// The stage that an operator has named.
+    static int numberOf(String stage, Operator operator) {
+        return stage.matches("[0-9]{1,9}") ? Integer.parseInt(stage) : numberOf(stage, operator.top());
     }
 
     /// A bridged topic stands for its copies, whose stage has the state.

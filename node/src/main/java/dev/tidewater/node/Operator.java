@@ -4,6 +4,7 @@ import static dev.tidewater.node.http.Request.get;
 import static dev.tidewater.node.http.Request.post;
 
 import dev.tidewater.core.coordinator.planning.Start;
+import dev.tidewater.core.coordinator.view.ErasureView;
 import dev.tidewater.core.coordinator.view.KeyView;
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.coordinator.view.PlanView;
@@ -26,6 +27,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /// The HTTP API as methods. Each throws a [dev.tidewater.node.config.UserError] if it is refused or finds no leader.
@@ -140,6 +142,18 @@ public final class Operator {
     public JobVersion upgrade(int number, String id, long atMs) {
         return client.call(
                 post("/api/upgrade").with("number", number).with("id", id).with("atMs", atMs), JobVersion.class);
+    }
+
+    /// Has stored keys erased shortly, in some stages or with none in all. Returns the version that does it.
+    public JobVersion erase(String storedKeys, List<Integer> stages) {
+        String numbers = stages.stream().map(String::valueOf).collect(Collectors.joining(","));
+        return client.call(
+                post("/api/erase").with("storedKeys", storedKeys).with("stages", stages.isEmpty() ? null : numbers),
+                JobVersion.class);
+    }
+
+    public List<ErasureView> erasures() {
+        return List.of(client.call(get("/api/erasures"), ErasureView[].class));
     }
 
     /// Returns once all bins run under a revision of the wiring that the job's record has.

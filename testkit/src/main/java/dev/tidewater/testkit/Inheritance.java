@@ -3,12 +3,14 @@ package dev.tidewater.testkit;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.testkit.Store.Cell;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// Brings cells of an [EarlierState] into a run. A call that needs one is stopped, and made again once it is there, so
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Inheritance {
     private final Set<Cell> settled = new HashSet<>();
     private final Set<Cell> wanted = new LinkedHashSet<>();
+    private final List<Predicate<byte[]>> erased = new ArrayList<>();
     private @Nullable EarlierState earlier;
     private boolean isStopped;
 
@@ -24,10 +27,18 @@ final class Inheritance {
     }
 
     void onRead(Cell cell) {
-        if (earlier != null && !settled.contains(cell)) {
+        if (earlier != null
+                && !settled.contains(cell)
+                && erased.stream().noneMatch(keys -> keys.test(cell.keyBytes()))) {
             wanted.add(cell);
             isStopped = true;
             throw new ColdCells.Stop();
+        }
+    }
+
+    void onErased(Predicate<byte[]> keys) {
+        if (earlier != null) {
+            erased.add(keys);
         }
     }
 

@@ -4,6 +4,7 @@ import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.table.TableHistory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /// One run of a job under test, with one lane for each source. It keeps its output.
@@ -43,6 +44,10 @@ final class Instance {
         if (isCold) {
             keepStateCold();
         }
+    }
+
+    void erase(byte[] key, IntPredicate stages, long timeMs) {
+        reference.erase(key, stages, timeMs);
     }
 
     /// Hands all state, as bytes, to a new instance of the job.

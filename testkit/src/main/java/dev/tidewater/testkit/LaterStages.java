@@ -17,6 +17,8 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /// The reference run of every stage that starts at an exchange. It holds records until their time is complete.
 public final class LaterStages {
@@ -55,11 +57,26 @@ public final class LaterStages {
     /// Has a later version handle the keys of one of an exchange's `lanes` lanes from `fromMs` on, a time that has not
     /// been applied yet. One that is not newer than all before it in that lane has no effect.
     public void upgrade(Lane lane, int lanes, Partitioner partitioner, int number, long fromMs, Graph graph) {
+        upgrade(lane, lanes, partitioner, number, fromMs, graph, null);
+    }
+
+    /// The same for one that erases some keys when it begins, unless those are null.
+    public void upgrade(
+            Lane lane,
+            int lanes,
+            Partitioner partitioner,
+            int number,
+            long fromMs,
+            Graph graph,
+            @Nullable Predicate<byte[]> erased) {
         if (number > versions.getOrDefault(lane, 0)) {
             versions.put(lane, number);
-            requireNonNull(stages.get(lane.stage()))
-                    .run
-                    .upgrade(key -> partitioner.laneOf(key, lanes) == lane.index(), fromMs, graph);
+            StageRun run = requireNonNull(stages.get(lane.stage())).run;
+            Predicate<byte[]> isInLane = key -> partitioner.laneOf(key, lanes) == lane.index();
+            run.upgrade(isInLane, fromMs, graph);
+            if (erased != null) {
+                run.erase(isInLane.and(erased), fromMs);
+            }
         }
     }
 

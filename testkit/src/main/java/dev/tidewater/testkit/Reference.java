@@ -2,6 +2,7 @@ package dev.tidewater.testkit;
 
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.table.TableVersion;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
@@ -51,6 +53,13 @@ public final class Reference {
         laterStages.extend(graph);
         addSources(graph);
         runs().forEach(run -> run.upgrade(_ -> true, fromMs, graph));
+    }
+
+    /// Has a key lose its state at a time, in the stages with some numbers.
+    void erase(byte[] key, IntPredicate stages, long timeMs) {
+        runs().stream()
+                .filter(run -> stages.test(run.stage()))
+                .forEach(run -> run.erase(other -> Arrays.equals(other, key), timeMs));
     }
 
     /// Applies a lane's next record. How lanes are interleaved changes only how much waits in memory.

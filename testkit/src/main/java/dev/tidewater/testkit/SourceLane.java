@@ -19,6 +19,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// The reference run of one source lane. Lanes share nothing, so each may have a thread or a machine of its own.
@@ -316,11 +317,19 @@ public final class SourceLane {
     /// after the lane's time if that is later, which from the fifth rules on means its [#stampMs]. One that is not
     /// newer than all before it has no effect.
     public void upgrade(int number, long atMs, Graph graph) {
+        upgrade(number, atMs, graph, null);
+    }
+
+    /// The same for one that erases some keys when it begins, unless those are null.
+    public void upgrade(int number, long atMs, Graph graph, @Nullable Predicate<byte[]> erased) {
         if (number > version) {
             version = number;
             long earliestMs = Math.max(atMs, (graph.rules() >= Rules.FIFTH ? stampMs() : timeMs()) + 1);
             long fromMs = awaitsSource(timeMs()) ? Graph.endOfWaitMs(earliestMs) : earliestMs;
             run.upgrade(_ -> true, fromMs, graph);
+            if (erased != null) {
+                run.erase(erased, fromMs);
+            }
             declare(fromMs);
             newRulesMs = graph.rules() >= Rules.FOURTH ? Math.min(newRulesMs, fromMs) : newRulesMs;
         }

@@ -14,8 +14,11 @@ import dev.tidewater.api.guard.Guard;
 import dev.tidewater.api.sharing.Trials;
 import dev.tidewater.api.table.TableVersion;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -27,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class StageRun {
     private record Upgrade(Predicate<byte[]> keys, long fromMs, Topology topology) {}
 
+    private record Erasure(long timeMs, Predicate<byte[]> keys) {}
+
     private final Lane lane;
     private final Consumer<Output> onOutput;
     private final Consumer<ExchangeRecord> onExchange;
@@ -34,6 +39,9 @@ final class StageRun {
     private final ColdCells cold = new ColdCells();
     private final Inheritance inheritance = new Inheritance();
     private final List<Upgrade> upgrades = new ArrayList<>();
+    /// Those that have yet to be carried out.
+    private final Queue<Erasure> erasures = new PriorityQueue<>(Comparator.comparingLong(Erasure::timeMs));
+
     private Topology topology;
     private boolean isRehearsing;
     private long startMs = Long.MIN_VALUE;
@@ -47,6 +55,10 @@ final class StageRun {
         this.lane = lane;
         this.onOutput = onOutput;
         this.onExchange = onExchange;
+    }
+
+    int stage() {
+        return lane.stage();
     }
 
     Store store() {
@@ -114,6 +126,18 @@ final class StageRun {
         Topology before = upgrades.isEmpty() ? topology : upgrades.getFirst().topology();
         upgrades.addFirst(new Upgrade(
                 keys, fromMs, new Topology(graph.within(before.graph().wiring().extendedBy(graph)))));
+        // A version that replaces others before they begin carries out their erasures.
+        for (Erasure later :
+                erasures.stream().filter(each -> each.timeMs() > fromMs).toList()) {
+            erasures.remove(later);
+            erase(later.keys().and(keys), fromMs);
+            erase(later.keys().and(keys.negate()), later.timeMs());
+        }
+    }
+
+    /// Has some keys lose their cells and timers, before anything of a time runs.
+    void erase(Predicate<byte[]> keys, long timeMs) {
+        erasures.add(new Erasure(timeMs, keys));
     }
 
     private Topology versionFor(byte[] key, long timeMs) {
@@ -147,6 +171,18 @@ final class StageRun {
 
     /// Fires every timer up to and including `timeMs`, with those that they set on the way.
     void fireThrough(long timeMs) {
+        while (!erasures.isEmpty() && erasures.element().timeMs() <= Math.min(timeMs, stopMs - 1)) {
+            Erasure due = erasures.remove();
+            fireTimers(due.timeMs() - 1);
+            if (due.timeMs() >= startMs) {
+                store.erase(due.keys());
+                inheritance.onErased(due.keys());
+            }
+        }
+        fireTimers(timeMs);
+    }
+
+    private void fireTimers(long timeMs) {
         while (!store.timers().isEmpty() && store.timers().first().timeMs() <= Math.min(timeMs, stopMs - 1)) {
             Timer timer = store.timers().removeFirst();
             if (versionFor(timer.key().array(), timer.timeMs()).operator(timer.node()) != null) {

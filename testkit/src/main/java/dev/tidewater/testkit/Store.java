@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /// All that a stage remembers between inputs. It holds bytes only, so it can pass to another instance of the job.
 record Store(Map<Cell, Bytes> cells, NavigableSet<Timer> timers, Map<String, Long> counters) {
@@ -23,6 +24,11 @@ record Store(Map<Cell, Bytes> cells, NavigableSet<Timer> timers, Map<String, Lon
 
     Store() {
         this(new HashMap<>(), new TreeSet<>(), new HashMap<>());
+    }
+
+    void erase(Predicate<byte[]> keys) {
+        cells.keySet().removeIf(cell -> keys.test(cell.keyBytes()));
+        timers.removeIf(timer -> keys.test(timer.key().array()));
     }
 
     /// How many cells and timers belong to a version's operators and states, and so have not been dropped.

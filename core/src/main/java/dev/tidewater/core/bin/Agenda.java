@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// A bin's future: its timers and, in a later stage, the records that wait for the frontier.
@@ -578,6 +579,27 @@ public final class Agenda {
                 due = null;
             }
         }
+    }
+
+    /// Removes timers from the heap, of which none may be due. Returns how many it looked at.
+    int removeIf(Predicate<Slice> isUnwanted) {
+        int seen = 0;
+        for (Moment moment : List.copyOf(moments.values())) {
+            if (Entries.isTimer(moment.entry(0))) {
+                seen += moment.size();
+                List<Slice> rest = new ArrayList<>();
+                moment.rest().forEach(rest::add);
+                if (rest.removeIf(isUnwanted)) {
+                    moments.remove(Turn.ofTimers(moment.timeMs));
+                    forget(moment);
+                    due = null;
+                    rest.forEach(timer -> keep(moment.timeMs, timer));
+                }
+            }
+        }
+        onShrunk();
+        findNext();
+        return seen;
     }
 
     /// The totals that have been applied for a time, or null if there are none.

@@ -180,6 +180,11 @@ public final class Entries {
                 ByteBuffer.wrap(timer.array()).getInt(lengthAt));
     }
 
+    static Slice keyOf(Slice timer) {
+        int lengthAt = timer.offset() + TIMER_KEY_LENGTH_AT;
+        return new Slice().set(timer.array(), lengthAt + Integer.BYTES, (int) INT.get(timer.array(), lengthAt));
+    }
+
     static boolean startsWith(Slice timer, Slice prefix) {
         return mismatch(prefix, timer) == prefix.length();
     }

@@ -25,7 +25,9 @@ public record StoredBin(
         ByteReader rows,
         ByteReader agenda,
         Counts rejects,
-        Counts counters) {
+        Counts counters,
+        int erasedThrough,
+        boolean hasTraces) {
     static final int FORMAT = 1;
     /// Only a job of the third format or a later one has rows.
     static final int FORMAT_WITH_ROWS = 2;
@@ -36,6 +38,9 @@ public record StoredBin(
 
     /// Gives the bin's rejects and counters, and is followed by any other format.
     private static final int FORMAT_WITH_COUNTERS = 4;
+
+    /// Says what the bin has erased. It comes after any counters, and before the other formats.
+    private static final int FORMAT_WITH_ERASURE = 16;
 
     /// Begins a bin, if it has counted anything.
     static void writeCounts(ByteWriter out, Counts rejects, Counts counters) {
@@ -58,6 +63,15 @@ public record StoredBin(
         }
     }
 
+    /// Comes next, if the job has erased keys.
+    static void writeErased(ByteWriter out, int erasedThrough, boolean hasTraces) {
+        if (erasedThrough > 0) {
+            out.putByte(FORMAT_WITH_ERASURE);
+            out.putVarint(erasedThrough);
+            out.putByte(hasTraces ? 1 : 0);
+        }
+    }
+
     /// Comes next, if its stage has gained channels.
     static void writeChannelCount(ByteWriter out, Stage stage) {
         if (!stage.formerChannels().isEmpty()) {
@@ -74,6 +88,13 @@ public record StoredBin(
         if (format == FORMAT_WITH_COUNTERS) {
             readCounts(in, rejects);
             readCounts(in, counters);
+            format = in.getByte();
+        }
+        int erasedThrough = 0;
+        boolean hasTraces = false;
+        if (format == FORMAT_WITH_ERASURE) {
+            erasedThrough = (int) in.getVarint();
+            hasTraces = in.getByte() != 0;
             format = in.getByte();
         }
         List<Channel> channels = stage.formerChannels().isEmpty()
@@ -98,7 +119,16 @@ public record StoredBin(
             forwarded.put(new LaneId((int) in.getVarint(), (int) in.getVarint()), in.getVarint());
         }
         Slice rows = in.getBytes(format == FORMAT_WITH_ROWS ? in.getInt() : 0, new Slice());
-        return new StoredBin(produced, digests, forwarded, new ByteReader().reset(rows), in, rejects, counters);
+        return new StoredBin(
+                produced,
+                digests,
+                forwarded,
+                new ByteReader().reset(rows),
+                in,
+                rejects,
+                counters,
+                erasedThrough,
+                hasTraces);
     }
 
     /// Writes what precedes the agenda of a bin that has no rows, and has produced nothing.

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -152,6 +153,21 @@ public final class WindowTables {
     void remove(WindowTable table, int row) {
         table.remove(row);
         onRemoved(1);
+    }
+
+    /// Removes some keys' rows, of which none may be due. Returns how many rows it looked at.
+    int removeIf(Predicate<Slice> keys) {
+        int seen = rows;
+        Slice key = new Slice();
+        for (WindowTable table : unsorted.values()) {
+            for (int row = table.firstRow(); row >= 0; row = table.rowAfter(row)) {
+                if (keys.test(table.key(row, key))) {
+                    remove(table, row);
+                }
+            }
+            table.wipeRemoved(keys);
+        }
+        return seen;
     }
 
     private void onRemoved(int count) {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /// @param distrustsStamps in a source, whether the leader's last word before that offset was that its stamps are wrong
 /// @param forwardsFrom null unless a loss has the housekeeping bin first forward again from this earlier place in the
 ///     lane. That needs none of its files.
+/// @param purgedThrough none of its files holds anything that the versions up to this number have erased
 public record Checkpoint(
         CheckpointId id,
         long offset,
@@ -36,7 +37,38 @@ public record Checkpoint(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SourceOrder order,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) long term,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean distrustsStamps,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Checkpoint forwardsFrom) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Checkpoint forwardsFrom,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int purgedThrough) {
+
+    public Checkpoint(
+            CheckpointId id,
+            long offset,
+            long timeMs,
+            List<Long> sinkOffsets,
+            List<JobVersion> versions,
+            @Nullable Landmark landmark,
+            @Nullable Long rejects,
+            long takenMs,
+            @Nullable SourceOrder order,
+            long term,
+            boolean distrustsStamps,
+            @Nullable Checkpoint forwardsFrom) {
+        this(
+                id,
+                offset,
+                timeMs,
+                sinkOffsets,
+                versions,
+                landmark,
+                rejects,
+                takenMs,
+                order,
+                term,
+                distrustsStamps,
+                forwardsFrom,
+                0);
+    }
+
     public Checkpoint(CheckpointId id, long offset, long timeMs, List<Long> sinkOffsets, List<JobVersion> versions) {
         this(id, offset, timeMs, sinkOffsets, versions, null, null, 0, null, 0, false, null);
     }
@@ -50,7 +82,19 @@ public record Checkpoint(
     Checkpoint goingOnAt(LanePlace place) {
         List<JobVersion> known = place.version().number() == JobVersion.FIRST ? List.of() : List.of(place.version());
         return new Checkpoint(
-                id, offset, timeMs, sinkOffsets, known, null, null, 0, place.order(), 0, place.distrustsStamps(), null);
+                id,
+                offset,
+                timeMs,
+                sinkOffsets,
+                known,
+                null,
+                null,
+                0,
+                place.order(),
+                0,
+                place.distrustsStamps(),
+                null,
+                place.version().erasedThrough());
     }
 
     /// The same, with its bins' later output to be looked for from other offsets on.
@@ -67,7 +111,8 @@ public record Checkpoint(
                 order,
                 term,
                 distrustsStamps,
-                forwardsFrom);
+                forwardsFrom,
+                purgedThrough);
     }
 
     /// The same state, at other places in logs that have gone back. Terms may have gone back with them.
@@ -84,7 +129,8 @@ public record Checkpoint(
                 order,
                 0,
                 false,
-                forwardsFrom);
+                forwardsFrom,
+                purgedThrough);
     }
 
     /// The same, for a bin that is to forward again from a place, unless it reads from there anyway.
@@ -104,7 +150,8 @@ public record Checkpoint(
                         order,
                         term,
                         distrustsStamps,
-                        first);
+                        first,
+                        purgedThrough);
     }
 
     /// The first record of the lane that its bins need.

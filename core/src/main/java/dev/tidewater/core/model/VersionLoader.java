@@ -10,6 +10,11 @@ public interface VersionLoader {
     @Nullable
     Graph find(JobVersion version);
 
+    /// The same for an erasure.
+    default @Nullable Erasure erasure(Erasure.Ref ref) {
+        throw new UnsupportedOperationException("these versions have no erasures");
+    }
+
     /// The latest version that it has found, or else the first.
     default Graph latestOr(Graph first) {
         return first;

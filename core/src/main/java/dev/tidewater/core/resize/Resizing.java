@@ -42,6 +42,12 @@ public record Resizing(
         return resizing == null ? null : resizing.predecessor;
     }
 
+    /// The last version whose erasure a job's first state was past, or 0. A resize's savepoint is past all.
+    public static int erasedBefore(JobSpec spec) {
+        Resizing resizing = spec.resizing();
+        return resizing == null ? 0 : JobVersion.newestOf(resizing.upgrades).erasedThrough();
+    }
+
     /// The least of the [Formats] that the job had when it was resized.
     public int format() {
         return predecessor == null ? Formats.FIFTH : Formats.SIXTH;

@@ -62,6 +62,20 @@ public interface BinState extends AutoCloseable {
 
     void remove(Slice cell);
 
+    /// Begins a search, of which a bin has one at a time. It ends with the bin.
+    default CellSearch search(CellSearch.Filter filter) {
+        throw new UnsupportedOperationException("these cells cannot be listed");
+    }
+
+    /// Has its files rewritten in the background, so that they keep nothing of what has been removed or replaced so
+    /// far.
+    default void compact() {}
+
+    /// Whether the last [#compact] is done.
+    default boolean isCompacted() {
+        return true;
+    }
+
     /// About how many bytes a move would have to copy.
     long sizeBytes();
 

@@ -8,6 +8,7 @@ import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Erasure;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import java.util.Arrays;
@@ -38,6 +39,7 @@ public sealed interface Control {
     record Upgrade(JobVersion version) implements Control {
         private static final int KIND = 3;
         private static final int KIND_WITH_RULES = 4;
+        private static final int KIND_WITH_ERASURE = 40;
     }
 
     /// Another of the source's lanes waits, so this one waits for frontier records too. From the fifth rules on, it is
@@ -174,12 +176,18 @@ public sealed interface Control {
                 ByteReader.putSized(out, Slice.of(bins.toString().getBytes(UTF_8)));
             }
             case Upgrade(JobVersion version) -> {
-                out.putByte(version.rules() == 0 ? Upgrade.KIND : Upgrade.KIND_WITH_RULES);
+                Erasure.Ref erasure = version.erasure();
+                int kind = version.rules() == 0 ? Upgrade.KIND : Upgrade.KIND_WITH_RULES;
+                out.putByte(erasure == null ? kind : Upgrade.KIND_WITH_ERASURE);
                 out.putVarint(version.fromMs());
                 out.putVarint(version.number());
                 ByteReader.putSized(out, Slice.of(version.id().getBytes(UTF_8)));
-                if (version.rules() != 0) {
+                if (version.rules() != 0 || erasure != null) {
                     out.putVarint(version.rules());
+                }
+                if (erasure != null) {
+                    out.putVarint(erasure.version());
+                    ByteReader.putSized(out, Slice.of(erasure.id().getBytes(UTF_8)));
                 }
             }
         }
@@ -214,10 +222,17 @@ public sealed interface Control {
                 int generation = (int) in.getVarint();
                 yield new Handoff(BinSet.parse(new String(in.getSized(none).toArray(), UTF_8)), generation, timeMs);
             }
-            case Upgrade.KIND, Upgrade.KIND_WITH_RULES -> {
+            case Upgrade.KIND, Upgrade.KIND_WITH_RULES, Upgrade.KIND_WITH_ERASURE -> {
                 int number = (int) in.getVarint();
                 String id = new String(in.getSized(none).toArray(), UTF_8);
-                yield new Upgrade(new JobVersion(number, id, timeMs, kind == Upgrade.KIND ? 0 : (int) in.getVarint()));
+                JobVersion version =
+                        new JobVersion(number, id, timeMs, kind == Upgrade.KIND ? 0 : (int) in.getVarint());
+                yield new Upgrade(
+                        kind != Upgrade.KIND_WITH_ERASURE
+                                ? version
+                                : version.erasing(new Erasure.Ref(
+                                        (int) in.getVarint(),
+                                        new String(in.getSized(none).toArray(), UTF_8))));
             }
             default -> throw new IllegalStateException("a control record in lane " + lane + " needs a newer Tidewater");
         };

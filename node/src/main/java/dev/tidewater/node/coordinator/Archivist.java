@@ -28,6 +28,8 @@ final class Archivist implements Runnable {
 
     private static final Duration POLL = Duration.ofMillis(250);
 
+    private static final int POLLS_PER_NOTING = 8;
+
     private final Cluster cluster;
     private final VersionStore versions;
     private final CoordinatorLoop loop;
@@ -40,11 +42,15 @@ final class Archivist implements Runnable {
 
     @Override
     public void run() {
-        while (true) {
+        ErasureScribe scribe = new ErasureScribe(cluster, versions, loop);
+        for (long poll = 0; ; poll++) {
             Waits.sleep(POLL);
             try {
                 if (loop.leads()) {
                     loop.view(leader -> leader.savepoints().chore()).ifPresent(this::attempt);
+                    if (poll % POLLS_PER_NOTING == 0) {
+                        scribe.catchUp();
+                    }
                 }
             } catch (RuntimeException e) {
                 LOG.debug("Savepoints have to wait", e);

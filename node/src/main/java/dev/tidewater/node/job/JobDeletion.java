@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class JobDeletion {
     /// Only these folders are emptied, since a user may keep other things beside them. Resizes add the numbers.
     private static final Pattern FOLDERS = Pattern.compile("(lane-\\d+-\\d+|logbook)(\\.\\d+)?|resize-\\d+-.+"
-            + "|amendments|brokers|extensions|home|restore|retention|schemas|versions");
+            + "|amendments|brokers|erasures|extensions|home|restore|retention|schemas|versions");
 
     private final Topics kafka;
     private final JobRecord job;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bin.BinRunner;
+import dev.tidewater.core.model.Erasure;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Json;
@@ -279,6 +280,8 @@ public final class JobRestore implements AutoCloseable {
                 .distinct()
                 .toList();
         StoreClaim.checkFree(storeOf(config));
+        // A damaged note is refused before hours of work.
+        var _ = ErasureNotes.since(saved.timeMs(), files, null, progress);
         List<SchemaFact> schemas = SinkSchemas.ofNewJob(config, graph, inheritedSchemas(config, graph, progress));
 
         Optional<Restoration.FirstState> state =
@@ -324,8 +327,14 @@ public final class JobRestore implements AutoCloseable {
                 null);
         handover.whatIsLeft(layout).forEach(progress);
         SinkSchemas.begin(topics, unupgraded, storeOf(config), schemas);
+        List<Erasure> erasures =
+                ErasureNotes.since(saved.timeMs(), files, former == null ? null : former.job(), progress);
         VersionStore versions = new VersionStore(unupgraded, code, graph, storeOf(config), request.scratch());
-        JobRecord draft = former == null ? unupgraded : former.pending().handTo(unupgraded, versions, progress);
+        RestoredVersions coming = new RestoredVersions(versions, erasures, progress);
+        if (former != null) {
+            former.pending().handTo(unupgraded, versions, coming, progress);
+        }
+        JobRecord draft = coming.addedTo(unupgraded);
         for (JobVersion pending : draft.spec().beginning().upgrades()) {
             SinkSchemas.ensure(config, topics, draft, versions.graph(pending));
         }

@@ -6,14 +6,12 @@ import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.coordinator.view.StatusView.UpgradesView;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
-import dev.tidewater.core.model.Restoration;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.job.VersionStore.Recipe;
 import dev.tidewater.state.savepoint.Savepoint;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -96,8 +94,9 @@ final class PendingUpgrades {
         return versions.codeOf(recipe, version.rulesIn(spec)).graph(recipe.params());
     }
 
-    /// Writes the later versions to a restored job's store, and returns its record with them.
-    JobRecord handTo(JobRecord job, VersionStore store, Consumer<String> progress) throws IOException {
+    /// Writes the later versions to a restored job's store, and adds them to `taken`.
+    void handTo(JobRecord job, VersionStore store, RestoredVersions taken, Consumer<String> progress)
+            throws IOException {
         JobVersion last = first();
         Recipe due = versions.recipe(last.id());
         boolean isSame = job.name().equals(saved.name())
@@ -107,29 +106,25 @@ final class PendingUpgrades {
             progress.accept("The upgrade of %s adds topics, so it holds from the savepoint's time, %d ms earlier."
                     .formatted(Instant.ofEpochMilli(last.fromMs()), last.fromMs() - saved.timeMs()));
         }
-        List<JobVersion> taken = new ArrayList<>();
+
         for (JobVersion version : unreplaced()) {
-            // A version that only brings newer rules has the id of the one before.
+            // A version that only brings newer rules or an erasure has the id of the one before.
             if (version.number() <= last.number() || version.id().equals(last.id())) {
                 continue;
             }
-            String id = saved.stopped() && isSame && !isRewritten() ? storeAgain(version, last, taken, store) : null;
+            String id = saved.stopped() && isSame && !isRewritten()
+                    ? storeAgain(version, last, taken.before(version.fromMs()), store)
+                    : null;
             if (id == null) {
                 progress.accept(
                         "An upgrade had yet to begin at the savepoint's time. Give it again if you still want it.");
                 break;
             }
-            taken.add(new JobVersion(JobVersion.newestOf(taken).number() + 1, id, version.fromMs()));
+            JobVersion added = taken.addUpgrade(id, version.fromMs());
             progress.accept("An upgrade had yet to begin at the savepoint's time. It takes over at %s, as version %d."
-                    .formatted(
-                            Instant.ofEpochMilli(version.fromMs()),
-                            taken.getLast().number()));
+                    .formatted(Instant.ofEpochMilli(version.fromMs()), added.number()));
             last = version;
         }
-        Restoration start = requireNonNull(job.spec().restoration());
-        JobSpec awaiting =
-                job.spec().restoredBy(start.with(job.spec().beginning().awaiting(List.copyOf(taken))));
-        return job.with(new JobRecord.Incarnation(awaiting, job.topics()), null);
     }
 
     /// Returns the version's id in the restored job, or null if it adds topics or does not fit that job's state.

@@ -100,6 +100,7 @@ public record TableSavepoint(Config config, String table, List<String> arguments
             SavepointWriter writer = new SavepointWriter(target, OWNER);
             writer.claim();
             List<SavedStage> stages = run(code, new TableShares(layout, old.timeMs(), base, target));
+            ErasureNotes.copy(files, target);
             VersionFiles versions = new VersionFiles(url);
             Set<String> names = new TreeSet<>();
             for (String name : base.manifest().code()) {

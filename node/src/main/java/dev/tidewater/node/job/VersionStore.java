@@ -9,8 +9,10 @@ import dev.tidewater.api.graph.Revivals;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.coordinator.view.StatusView.UpgradesView;
+import dev.tidewater.core.model.Erasure;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Json;
+import dev.tidewater.core.model.KeyDigests;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
 import dev.tidewater.core.savepoint.SavedJob;
@@ -22,6 +24,7 @@ import dev.tidewater.state.savepoint.SavepointManifest;
 import dev.tidewater.state.savepoint.SavepointWriter;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -75,7 +78,8 @@ public final class VersionStore {
     /// A version as operators see it.
     ///
     /// @param fromMs 0 for the first
-    public record Listed(int number, long fromMs, String code, Map<String, String> params) {}
+    /// @param erases whether it is there to erase keys
+    public record Listed(int number, long fromMs, String code, Map<String, String> params, boolean erases) {}
 
     private record Definition(String id, int rules) {}
 
@@ -150,10 +154,16 @@ public final class VersionStore {
 
     /// The first version and these upgrades.
     public List<Listed> list(List<JobVersion> upgrades) {
-        List<Listed> all = new ArrayList<>(List.of(new Listed(JobVersion.FIRST, 0, job.fingerprint(), job.params())));
+        List<Listed> all =
+                new ArrayList<>(List.of(new Listed(JobVersion.FIRST, 0, job.fingerprint(), job.params(), false)));
         for (JobVersion version : upgrades) {
             Recipe recipe = recipe(version.id());
-            all.add(new Listed(version.number(), version.fromMs(), recipe.fingerprint(), recipe.params()));
+            all.add(new Listed(
+                    version.number(),
+                    version.fromMs(),
+                    recipe.fingerprint(),
+                    recipe.params(),
+                    version.ownErasure().isPresent()));
         }
         return all;
     }
@@ -206,6 +216,13 @@ public final class VersionStore {
         for (String name : names) {
             savepoint.putCode(name, files.get(name));
         }
+        for (JobVersion version : saved.upgrades()) {
+            if (version.number() > saved.version() && version.ownErasure().isPresent()) {
+                Erasure pending = erasure(version.ownErasure().get());
+                ErasureNotes.put(
+                        savepoint.place(), job.id(), pending.again(Math.max(pending.timeMs(), saved.timeMs()), null));
+            }
+        }
         String firstJar = null;
         if (firstCode.jar() != null) {
             byte[] content = Files.readAllBytes(firstCode.jar().path());
@@ -227,7 +244,36 @@ public final class VersionStore {
     }
 
     public Graph graph(JobVersion version) {
-        return version.number() == JobVersion.FIRST ? first : graph(version.id(), version.rulesIn(job.spec()));
+        return hasFirstCode(version) ? first : graph(version.id(), version.rulesIn(job.spec()));
+    }
+
+    /// An erasure brings no code of its own.
+    private boolean hasFirstCode(JobVersion version) {
+        return version.number() == JobVersion.FIRST
+                || (version.id().equals(JobVersion.FIRST_ID)
+                        && version.rulesIn(job.spec()) == job.spec().format());
+    }
+
+    public Erasure erasure(Erasure.Ref ref) {
+        return Json.read(files.get(ref.id()), Erasure.class);
+    }
+
+    /// Stores it for the version with this number.
+    public Erasure.Ref store(Erasure erasure, int version) {
+        return new Erasure.Ref(version, files.put(Json.write(erasure)));
+    }
+
+    /// Returns the id under which [#keys] finds them.
+    public String store(KeyDigests keys) {
+        return files.put(Json.write(keys));
+    }
+
+    public KeyDigests keys(String id) {
+        try {
+            return Json.read(files.get(id), KeyDigests.class);
+        } catch (UncheckedIOException e) {
+            throw new UserError("That file of the store is no list of keys.", e);
+        }
     }
 
     private int rulesAfter(List<JobVersion> upgrades) {
@@ -238,9 +284,9 @@ public final class VersionStore {
         return graphs.computeIfAbsent(new Definition(id, rules), _ -> define(id, rules));
     }
 
-    /// Like [#graph], but it loads a later version anew and does not keep it.
+    /// Like [#graph], but it loads later code anew and does not keep it.
     public Graph unkeptGraph(JobVersion version) {
-        return version.number() == JobVersion.FIRST ? first : define(version.id(), version.rulesIn(job.spec()));
+        return hasFirstCode(version) ? first : define(version.id(), version.rulesIn(job.spec()));
     }
 
     private Graph define(String id, int rules) {

@@ -1,12 +1,15 @@
 package dev.tidewater.state.cache;
 
+import dev.tidewater.core.state.CellSearch;
 import dev.tidewater.state.files.BinFiles;
 import dev.tidewater.state.files.Flusher;
+import dev.tidewater.state.files.TreeScan;
 import dev.tidewater.state.io.Jobs;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /// Counts one writer's changed cells, and hands them to the [Flusher]: for a checkpoint, when they have gone cold, or
@@ -23,6 +26,9 @@ final class WriteBack {
     private final Consumer<BinFiles> closeFiles;
     /// The open bins that may have changed cells, oldest first.
     private final SequencedSet<CachedBin> changedBins = new LinkedHashSet<>();
+
+    /// What the scans of its bins have found, and nobody has taken yet.
+    private final AtomicLong scannedBytes = new AtomicLong();
 
     private long changedCells;
     private long frozenBytes;
@@ -80,6 +86,18 @@ final class WriteBack {
         }
         flush(bins, () -> {});
         return true;
+    }
+
+    /// Flushes a bin, and then scans its files.
+    TreeScan scan(CachedBin bin, CellSearch.Filter filter) {
+        TreeScan scan = new TreeScan(bin.files, jobs, scannedBytes, filter);
+        flush(List.of(bin), scan::start);
+        return scan;
+    }
+
+    /// Flushes a bin, and then has all of its runs merged away.
+    void compact(CachedBin bin) {
+        flush(List.of(bin), flusher.compactionOf(bin.files));
     }
 
     /// Ends the bins' epochs. See [Flusher#flush] for `then`.

@@ -47,6 +47,16 @@ public final class Flusher extends SerialJob {
         flush(List.of(), _ -> 0, action);
     }
 
+    /// Notes that a bin is to be compacted. Returns what begins that, once its changes have been flushed.
+    public Runnable compactionOf(BinFiles bin) {
+        bin.awaitedCompactions.incrementAndGet();
+        return () -> {
+            bin.condemnRuns();
+            bin.awaitedCompactions.decrementAndGet();
+            merger.consider(bin);
+        };
+    }
+
     /// Runs `free` when no flush is reading memory. The writer must be closed, so that none starts afterwards.
     public synchronized void whenStopped(Runnable free) {
         free.run();

@@ -206,6 +206,10 @@ public final class Cell {
         copy(cell + HEADER_BYTES + keyLength(cell), valueLength(cell), into);
     }
 
+    public static void copyKey(long cell, ByteWriter into) {
+        copy(cell + HEADER_BYTES, keyLength(cell), into);
+    }
+
     public static void copyKeyAndValue(long cell, ByteWriter into) {
         copy(cell + HEADER_BYTES, keyLength(cell) + Math.max(valueLength(cell), 0), into);
     }

@@ -43,6 +43,9 @@ public record SavepointManifest(
 
     /// The same as in a job's store, so versions can be loaded from a savepoint as from there.
     static final String CODE_FOLDER = "versions";
+
+    /// Has the erasures that a restore carries out again. Most come after the manifest, which does not list them.
+    public static final String ERASURES_FOLDER = "erasures";
     static final String FOLDER = "savepoint";
     static final String NAME = "manifest.json";
     /// A deposed leader's last write may replace a later savepoint's manifest, so each has a copy under its SHA-256.

@@ -68,6 +68,10 @@ public final class SavepointWriter {
     }
 
     /// Writes a jar or a recipe, whose name is its SHA-256.
+    public CheckpointStore place() {
+        return store;
+    }
+
     public void putCode(String name, byte[] content) throws IOException {
         store.put(CODE_FOLDER, name, out -> out.write(content));
     }
@@ -115,6 +119,7 @@ public final class SavepointWriter {
             return;
         }
         store.delete(FOLDER, NAME);
+        empty(SavepointManifest.ERASURES_FOLDER);
         for (LaneId lane : lanes) {
             empty(ShareIndex.folderOf(lane.stage(), lane.index()));
         }

@@ -36,7 +36,9 @@ import org.jspecify.annotations.Nullable;
 /// Makes one checkpoint durable: first the runs that the store lacks and the extras, then the manifest.
 public final class Upload {
     /// A captured bin, whose tree is held until the upload ends.
-    public record Snapshot(BinFiles files, Tree tree, Supplier<byte[]> extra) {}
+    ///
+    /// @param isRepacked see [dev.tidewater.core.state.StateBackend.Capture]
+    public record Snapshot(BinFiles files, Tree tree, Supplier<byte[]> extra, boolean isRepacked) {}
 
     private record Put(StoreFile file, CheckpointStore.Content content) {}
 
@@ -106,7 +108,7 @@ public final class Upload {
         for (Snapshot bin : bins) {
             for (Run run : bin.tree().runs()) {
                 StorePlace place = run.stored();
-                if (place == null) {
+                if (place == null || (bin.isRepacked() && place.file().length() > run.info.length())) {
                     send.add(run);
                 } else {
                     byFile.computeIfAbsent(place.file(), _ -> new ArrayList<>()).add(run);

@@ -272,7 +272,11 @@ final class InputLaneCheck {
 
     private void upgrade(JobVersion version) {
         bridged.onVersion(scope.graphOf(version));
-        reference.upgrade(version.number(), version.fromMs(), scope.graphOf(version));
+        reference.upgrade(
+                version.number(),
+                version.fromMs(),
+                scope.graphOf(version),
+                scope.erasures().keysOf(version, lane));
         scope.newestVersion().accumulateAndGet(version.number(), Math::max);
     }
 

@@ -141,6 +141,7 @@ final class LaterStagesCheck {
                 Homes::lane,
                 version.number(),
                 version.fromMs(),
-                scope.graphOf(version));
+                scope.graphOf(version),
+                scope.erasures().keysOf(version, lane));
     }
 }

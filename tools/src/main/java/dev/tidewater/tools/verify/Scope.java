@@ -35,6 +35,7 @@ import java.util.function.Function;
 record Scope(
         Layout layout,
         Function<JobVersion, Graph> versions,
+        LaneErasures erasures,
         Logs logs,
         Notes notes,
         Spool spool,

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.logbook.Logbook;
+import dev.tidewater.core.model.Erasure;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
@@ -65,6 +66,7 @@ public final class Verifier {
         scope = new Scope(
                 layout,
                 versions,
+                new LaneErasures(layout),
                 logs,
                 new Notes(layout),
                 spool,
@@ -81,6 +83,12 @@ public final class Verifier {
                 new AtomicInteger(),
                 new AtomicReference<>(Optional.empty()),
                 new Verdict.Builder());
+    }
+
+    /// Says where it finds the erasures of the job's versions.
+    public Verifier erasingBy(Function<Erasure.Ref, Erasure> stored) {
+        scope.erasures().readFrom(stored);
+        return this;
     }
 
     /// Has the lanes whose ledgers begin with checkpoints start from those. The store is asked for only if any does.

@@ -184,6 +184,7 @@ public final class VerifyCommand implements Callable<Integer> {
                         : new KafkaSpool(kafka, cluster.layout(), Values.name(run))) {
             Verifier verifier = new Verifier(
                             cluster.layout(), cluster.versions()::graph, logsOf(cluster, kafka), spool, shard, patience)
+                    .erasingBy(cluster.versions()::erasure)
                     .after(past.accepted())
                     .without(past.undone())
                     .stoppingAt(past.stoppedMs())

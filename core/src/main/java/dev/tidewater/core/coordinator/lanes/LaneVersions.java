@@ -80,7 +80,7 @@ final class LaneVersions {
         List<JobVersion> all = new ArrayList<>();
         for (JobVersion version : known) {
             for (int next = number + all.size() + 1; next <= version.number(); next++) {
-                all.add(new JobVersion(next, version.id(), version.fromMs(), version.rules()));
+                all.add(version.as(next, version.fromMs()));
             }
         }
         return all;

@@ -10,6 +10,7 @@ import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.model.Erasure;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
@@ -17,6 +18,7 @@ import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.VersionSpan;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Signer;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -36,7 +38,10 @@ import org.jspecify.annotations.Nullable;
 /// An exchange that a version adds goes first instead, since it has no earlier code for its senders' records.
 public final class Upgrader {
     /// Long enough for every lane to have the record, and every worker the code, before they are needed.
-    private static final long NOTICE_MS = 5_000;
+    public static final long NOTICE_MS = 5_000;
+
+    /// Every summary of the cluster's ledger lists all versions, in about 200 bytes each, and has to fit one record.
+    private static final int MOST_VERSIONS_TO_ERASE = 2_000;
 
     private final Layout layout;
     private final ClusterLedger ledger;
@@ -69,6 +74,50 @@ public final class Upgrader {
     }
 
     public CompletableFuture<JobVersion> upgrade(int number, String id, long atMs, GraphChange.Exchanges exchanges) {
+        demandNext(number, atMs);
+        JobVersion newest = JobVersion.newestOf(ledger.state().upgrades());
+        long fromMs = atMs == 0 ? clock.wallMs() + NOTICE_MS : atMs;
+        Stream<Integer> ofOverridden = ledger.state().upgrades().stream()
+                .filter(earlier -> earlier.fromMs() >= fromMs)
+                .flatMap(earlier -> earlier.newExchanges().stream())
+                .filter(exchanges.kept()::contains);
+        List<Integer> newExchanges = Stream.concat(ofOverridden, exchanges.added().stream())
+                .distinct()
+                .toList();
+        return record(new JobVersion(number, id, fromMs, newest.rules(), newExchanges, newest.erasure()));
+    }
+
+    /// Has one more version of the newest code carry out a stored erasure at a time. It follows that code, which it
+    /// would otherwise start early.
+    public CompletableFuture<JobVersion> erase(Erasure.Ref erasure, long atMs) {
+        demandNext(erasure.version(), atMs);
+        JobVersion newest = JobVersion.newestOf(ledger.state().upgrades());
+        if (newest.rulesIn(layout.spec()) < Rules.SEVENTH) {
+            throw new RefusedException(
+                    RefusedException.Kind.INVALID,
+                    "nodes before 0.7.0 cannot erase keys; try again once all nodes run this release");
+        }
+        if (atMs <= newest.fromMs()) {
+            throw new RefusedException(
+                    RefusedException.Kind.INVALID,
+                    "version %d begins only at %s; erase keys after that"
+                            .formatted(newest.number(), Instant.ofEpochMilli(newest.fromMs())));
+        }
+        if (ledger.state().upgrades().size() >= MOST_VERSIONS_TO_ERASE) {
+            throw new RefusedException(
+                    RefusedException.Kind.INVALID,
+                    "the job has had %d erasures and upgrades, which is the limit; restore it from a final savepoint, and then erase many keys at a time"
+                            .formatted(MOST_VERSIONS_TO_ERASE));
+        }
+        return record(newest.as(erasure.version(), atMs).erasing(erasure));
+    }
+
+    private CompletableFuture<JobVersion> record(JobVersion version) {
+        return ledger.decide(new ClusterRecord.Upgraded(version), () -> version);
+    }
+
+    /// Refuses unless a version with this number can be recorded now.
+    private void demandNext(int number, long atMs) {
         if (ledger.state().savepoints().stoppedMs() != 0) {
             throw new RefusedException(
                     RefusedException.Kind.INVALID,
@@ -93,21 +142,6 @@ public final class Upgrader {
             throw new RefusedException(
                     RefusedException.Kind.INVALID, "that time has passed, and old input keeps its version");
         }
-        int rules = JobVersion.newestOf(ledger.state().upgrades()).rules();
-        long fromMs = atMs == 0 ? clock.wallMs() + NOTICE_MS : atMs;
-        Stream<Integer> ofOverridden = ledger.state().upgrades().stream()
-                .filter(earlier -> earlier.fromMs() >= fromMs)
-                .flatMap(earlier -> earlier.newExchanges().stream())
-                .filter(exchanges.kept()::contains);
-        JobVersion version = new JobVersion(
-                number,
-                id,
-                fromMs,
-                rules,
-                Stream.concat(ofOverridden, exchanges.added().stream())
-                        .distinct()
-                        .toList());
-        return ledger.decide(new ClusterRecord.Upgraded(version), () -> version);
     }
 
     /// Every lane is held until the cluster's ledger is known to be whole. A lost version's number must not be given
@@ -134,8 +168,8 @@ public final class Upgrader {
                 && !mayHaveLostVersions()
                 && lanes.stream().allMatch(lane -> mayFollow(newest, lane))) {
             long fromMs = Math.max(clock.wallMs() + NOTICE_MS, newest.fromMs() + 1);
-            ledger.decide(
-                    new ClusterRecord.Upgraded(new JobVersion(newest.number() + 1, newest.id(), fromMs, Rules.NEWEST)));
+            ledger.decide(new ClusterRecord.Upgraded(
+                    new JobVersion(newest.number() + 1, newest.id(), fromMs, Rules.NEWEST).erasing(newest.erasure())));
         }
     }
 

@@ -10,6 +10,7 @@ import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.resize.Resizing;
 import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.DamagedCheckpointException;
@@ -330,7 +331,7 @@ public final class BinLoader implements AutoCloseable {
             holding.unload();
             Bin bin = newBin(holding, context.state().empty(lane, holding.number));
 
-            install(holding, bin, cursor, CheckpointId.ORIGIN);
+            install(holding, bin, cursor, CheckpointId.ORIGIN, 0);
         }
         cursor.checkWarmth();
     }
@@ -359,7 +360,7 @@ public final class BinLoader implements AutoCloseable {
             Holding holding = holdings.next();
             if (awaited.remove(holding, load) && gainsFrom(holding, checkpoint)) {
                 holding.unload();
-                install(holding, bin, cursor, checkpoint.id());
+                install(holding, bin, cursor, checkpoint.id(), checkpoint.purgedThrough());
             } else {
                 bin.close();
             }
@@ -371,7 +372,9 @@ public final class BinLoader implements AutoCloseable {
         return new Bin(cells, stage, context.agendas(), holding);
     }
 
-    private void install(Holding holding, Bin bin, Cursor cursor, CheckpointId base) {
+    private void install(Holding holding, Bin bin, Cursor cursor, CheckpointId base, int purgedThrough) {
+        bin.erasing.inherit(Resizing.erasedBefore(context.layout().spec()));
+        bin.erasing.onPurged(purgedThrough);
         holding.install(new Holding.Copy(bin, cursor, base));
         cursor.add(holding);
         Optional.ofNullable(failures.get(holding)).ifPresent(failed -> failed.isStranded = false);

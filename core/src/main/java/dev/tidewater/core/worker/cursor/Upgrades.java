@@ -95,6 +95,15 @@ final class Upgrades {
                 versions.stream().filter(version -> version.fromMs() <= timeMs).toList());
     }
 
+    /// The first version that has a later erasure than that of the version with this number, or null.
+    @Nullable
+    JobVersion firstErasingAfter(int number) {
+        return versions.stream()
+                .filter(version -> version.erasedThrough() > number)
+                .findFirst()
+                .orElse(null);
+    }
+
     /// Why the cursor stands still, or null.
     @Nullable
     String problem() {
