@@ -15,6 +15,7 @@ import dev.tidewater.api.table.DeclaredTable;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,10 @@ public final class Flow {
     private final List<Node> nodes = new ArrayList<>();
     private final Set<Integer> unguarded = new HashSet<>();
     private final List<DeclaredTable<?, ?>> tables = new ArrayList<>();
+
+    /// As the job has given them, by the ids of the sources and exchanges.
+    private final Map<Integer, Codec<?>> keyCodecs = new HashMap<>();
+
     final List<Sink<?>> sinks = new ArrayList<>();
     final String jobName;
 
@@ -101,8 +106,17 @@ public final class Flow {
             @Nullable Function<Object, Object> tombstone,
             Partitioning partitioning) {
         requireNonNull(partitioning, "partitioning");
-        return add(id -> new Node.Source(
-                id, topic, null, erase(keyCodec), erase(valueCodec), tombstone, Bridging.UNDECLARED, partitioning));
+        return addRoot(
+                keyCodec,
+                id -> new Node.Source(
+                        id,
+                        topic,
+                        null,
+                        erase(keyCodec),
+                        erase(valueCodec),
+                        tombstone,
+                        Bridging.UNDECLARED,
+                        partitioning));
     }
 
     /// Reads `existingTopic`, whatever its partitioner, and never writes to it. Each record is copied to a topic
@@ -176,8 +190,10 @@ public final class Flow {
             @Nullable Function<Object, Object> tombstone,
             Bridging bridging) {
         String copies = Node.Source.copiesOf(jobName, topic);
-        return add(id -> new Node.Source(
-                id, copies, topic, erase(keyCodec), erase(valueCodec), tombstone, bridging, Partitioning.ANY));
+        return addRoot(
+                keyCodec,
+                id -> new Node.Source(
+                        id, copies, topic, erase(keyCodec), erase(valueCodec), tombstone, bridging, Partitioning.ANY));
     }
 
     /// Says what a bridge does with another job's copies in its topic. It is needed only if the bridge has stopped at
@@ -289,7 +305,9 @@ public final class Flow {
 
     <K, V> KeyedStream<K, V> exchange(String name, List<Node.Feed> feeds, Codec<K> keyCodec, Codec<V> valueCodec) {
         Codec<Object> keys = erase(ProtobufKeys.around(keyCodec));
-        return add(id -> Schemas.inStage(name, () -> new Node.Exchange(id, feeds, name, keys, erase(valueCodec))));
+        return addRoot(
+                keyCodec,
+                id -> Schemas.inStage(name, () -> new Node.Exchange(id, feeds, name, keys, erase(valueCodec))));
     }
 
     boolean isSource(int node) {
@@ -302,6 +320,15 @@ public final class Flow {
 
     boolean isUnguarded(int node) {
         return unguarded.contains(node);
+    }
+
+    private <K, V> KeyedStream<K, V> addRoot(Codec<K> keyCodec, IntFunction<Node> withId) {
+        keyCodecs.put(nodes.size(), keyCodec);
+        return add(withId);
+    }
+
+    <K> Codec<K> keyCodecOf(int node) {
+        return erase(requireNonNull(keyCodecs.get(Graph.rootAmong(nodes, node).id())));
     }
 
     <K, V> KeyedStream<K, V> add(IntFunction<Node> withId) {

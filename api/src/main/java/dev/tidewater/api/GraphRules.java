@@ -1,6 +1,7 @@
 package dev.tidewater.api;
 
 import dev.tidewater.api.graph.Adoption;
+import dev.tidewater.api.graph.CallNames;
 import dev.tidewater.api.graph.CodecFlaws;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
@@ -37,6 +38,7 @@ final class GraphRules {
         if (graph.schemas().isUsed()) {
             rules.claim(Schemas.topicOf(graph.name()), "Tidewater's own topic");
         }
+        CallNames.in(graph).forEach(call -> rules.claim(call.progress(), "Tidewater's own topic"));
         graph.tableTopics().forEach(topic -> rules.claim(topic, "shared table"));
         graph.nodes().forEach(node -> rules.visit(graph, node));
     }
@@ -82,7 +84,9 @@ final class GraphRules {
 
     private static void checkKeys(Graph graph, Node.Sink sink) {
         if (graph.rootOf(sink.id()) instanceof Node.Exchange stage
-                && graph.schemas().hasPlainKeys(stage.name())) {
+                && graph.schemas().hasPlainKeys(stage.name())
+                && CallNames.in(graph).stream()
+                        .noneMatch(call -> call.requests().equals(sink.topic()))) {
             throw new IllegalArgumentException(
                     "sink '%s' would write the keys of stage '%s', which have no schema id: give it keys with sink(topic, value, codec).key(...)"
                             .formatted(sink.namedTopic(), stage.name()));

@@ -83,7 +83,7 @@ public final class KeyedStream<K, V> {
         return flow.add(id -> new Node.Transform(id, node, CausedBy.TIMERS));
     }
 
-    private <R> KeyedStream<K, R> transform(BiFunction<K, V, @Nullable R> function) {
+    <R> KeyedStream<K, R> transform(BiFunction<K, V, @Nullable R> function) {
         return flow.add(id -> new Node.Transform(id, node, erase(function)));
     }
 
@@ -230,6 +230,15 @@ public final class KeyedStream<K, V> {
     /// remembered for just so long: a value that is dropped does not prolong that.
     public <I> KeyedStream<K, V> dropRepeats(String name, Function<V, I> id, Codec<I> idCodec, Duration within) {
         return process(name, new Repeats<>(id, idCodec, Durations.positiveMs("the interval for repeats", within)));
+    }
+
+    /// Calls an outside service with each value, and gives the value with the outcome, in a stage called
+    /// `call.NAME`. Outcomes are logged, so each value has exactly one result, which is the same on every replay.
+    /// The service itself may get a call again after a fault.
+    ///
+    /// @param codec stores the values while their calls are open
+    public <R> KeyedStream<K, Called<V, R>> call(String name, Codec<V> codec, Service<V, R> service) {
+        return Calls.add(flow, name, flow.keyCodecOf(node), byKey(codec), service);
     }
 
     /// Makes this one side of a [Flow#join] or [Flow#merge], under the keys that it has.

@@ -8,6 +8,8 @@ import dev.tidewater.api.Flow;
 import dev.tidewater.api.Headers;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.graph.Adoption;
+import dev.tidewater.api.graph.CallNames;
+import dev.tidewater.api.graph.Callee;
 import dev.tidewater.api.graph.CodecFlaws;
 import dev.tidewater.api.graph.Combination;
 import dev.tidewater.api.graph.Graph;
@@ -48,6 +50,7 @@ public final class JobTester {
     private final List<Graph> versions = new ArrayList<>();
 
     private final TestedRegistry registry = new TestedRegistry();
+    private final TestedCalls calls = new TestedCalls();
     private final Instance live;
     private final Instance replay;
     private final TestedTables tables;
@@ -261,6 +264,19 @@ public final class JobTester {
                         isAdopted ? output.headers().filter(Adoption::isPassedOn) : output.headers(),
                         isAdopted ? Adoption.timestampIn(output.headers(), output.timeMs()) : output.timeMs()))
                 .toList());
+    }
+
+    /// The calls with this name that the job has made, and that the test has yet to end, oldest first. The job's
+    /// own client is never used. A call is made once time has moved past its value, and its result comes once time
+    /// has moved 2 ms past its end.
+    ///
+    /// @param codec that of the values, as the job has given it
+    public <V> List<TestedCall<V>> calls(String name, Codec<V> codec) {
+        CallNames names = new CallNames(graph().name(), name);
+        if (Callee.in(graph(), name).isEmpty()) {
+            throw new IllegalArgumentException("the job has no call '" + name + "'");
+        }
+        return calls.openIn(written(names.requests()), codec, (key, value) -> sendBytes(names.answers(), key, value));
     }
 
     /// Whether workers may add up values before they send them to the stage with this name.

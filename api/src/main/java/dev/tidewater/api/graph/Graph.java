@@ -166,7 +166,7 @@ public record Graph(
         return rootAmong(nodes, id);
     }
 
-    static Node rootAmong(List<Node> nodes, int id) {
+    public static Node rootAmong(List<Node> nodes, int id) {
         return switch (nodes.get(id)) {
             case Node.Source source -> source;
             case Node.Exchange exchange -> exchange;

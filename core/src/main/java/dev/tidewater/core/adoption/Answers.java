@@ -4,12 +4,14 @@ import dev.tidewater.core.log.LogGapException;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 
-/// Polls the log's answers. A copier treats each refusal alike: it gives way to one with a new log.
-final class Answers {
+/// Polls the log's answers. [StagedReaders] treat each refusal alike: they give way to others with a new log.
+public final class Answers {
     private Answers() {}
 
+    /// Whether it is there.
+    ///
     /// @throws LogGapException with the reason, if it is a refusal
-    static boolean hasCome(CompletableFuture<?> answer) {
+    public static boolean hasCome(CompletableFuture<?> answer) {
         if (answer.isCompletedExceptionally()) {
             throw new LogGapException(String.valueOf(answer.exceptionNow().getMessage()));
         }

@@ -62,7 +62,7 @@ final class CopyRecovery implements AutoCloseable {
     private CopyState basis;
 
     private List<CompletableFuture<Boolean>> losses = List.of();
-    private @Nullable StateSearch search;
+    private @Nullable StateSearch<CopyState> search;
 
     /// Those of the adopted topic's partitions, and then that of the staged one.
     private CompletableFuture<List<Long>> ends = new CompletableFuture<>();
@@ -116,7 +116,12 @@ final class CopyRecovery implements AutoCloseable {
     private boolean judgeBasis() {
         if (losses.stream().anyMatch(CompletableFuture::resultNow)) {
             // The strides grow, so it goes at most a quarter further than it has to.
-            search = new StateSearch(log, sink.copyLog(index), basis.at() - (claim.at() - basis.at()) / 4);
+            search = new StateSearch<>(
+                    log,
+                    sink.copyLog(index),
+                    basis.at() - (claim.at() - basis.at()) / 4,
+                    CopyState.class,
+                    CopyState.NONE);
             step = Step.GOING_BACK;
             return true;
         }

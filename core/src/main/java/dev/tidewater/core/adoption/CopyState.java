@@ -1,15 +1,15 @@
 package dev.tidewater.core.adoption;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogRecord;
-import dev.tidewater.core.model.Json;
+import dev.tidewater.core.log.Partition;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/// A record of a [CopyLog]. Each says all that there is to know, so only the last that counts has to be read.
+/// How far one staged partition has been copied, as its *copy log* says.
 ///
-/// @param at it counts only at this offset, so its author knew all that came before
 /// @param holder the producer id that may copy, or null once the last has released the partition
 /// @param unfenced earlier holders that have not released it, and have yet to be fenced
 /// @param trouble why copying last failed, until it has got further
@@ -20,7 +20,8 @@ public record CopyState(
         List<Long> unfenced,
         CopyPosition position,
         @Nullable String trouble,
-        Consent consent) {
+        Consent consent)
+        implements Placed<CopyState> {
     /// That of an empty log.
     public static final CopyState NONE = new CopyState(-1, null, List.of(), CopyPosition.START, null, Consent.UNASKED);
 
@@ -31,16 +32,20 @@ public record CopyState(
         GIVEN
     }
 
+    public static StateLog<CopyState> follow(Log log, Partition copyLog) {
+        return new StateLog<>(log, copyLog, CopyState.class, NONE);
+    }
+
     /// Null unless the record counts.
     public static @Nullable CopyState of(LogRecord record) {
-        CopyState state = Json.read(record.value().toArray(), CopyState.class);
-        return state.at == record.offset() ? state : null;
+        return Placed.of(record, CopyState.class);
     }
 
     boolean isHeldBy(long producer) {
         return holder != null && holder == producer;
     }
 
+    @Override
     public CopyState placedAt(long offset) {
         return new CopyState(offset, holder, unfenced, position, trouble, consent);
     }

@@ -52,7 +52,7 @@ final class SinkCopier implements AutoCloseable {
     private final int index;
     private final Function<Partition, Appender> appenders;
     private final @Nullable String lastFailure;
-    private final CopyLog copyLog;
+    private final StateLog<CopyState> copyLog;
     private final EvictionCheck confirmation;
     private Phase phase = Plain.UNREAD;
     private long recordedMs;
@@ -74,7 +74,7 @@ final class SinkCopier implements AutoCloseable {
         this.index = index;
         this.appenders = appenders;
         this.lastFailure = lastFailure;
-        this.copyLog = new CopyLog(log, sink.copyLog(index));
+        this.copyLog = CopyState.follow(log, sink.copyLog(index));
         this.confirmation = new EvictionCheck(log, sink.copyLog(index));
     }
 

@@ -13,12 +13,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/// All that one process copies to one adopted topic, as a state machine. It needs a log of its own, so that no fence,
-/// refusal or slow broker there touches a lane. After a [#failure], its driver starts another on a new log.
-public final class SinkCopiers implements AutoCloseable {
-    /// How long its driver may wait for I/O.
-    public static final long IDLE_NS = 20_000_000;
-
+/// All that one process copies to one adopted topic.
+public final class SinkCopiers implements StagedReaders {
     private static final long RETRY_MS = 1_000;
 
     private final Log log;
@@ -39,11 +35,9 @@ public final class SinkCopiers implements AutoCloseable {
         this.retriedMs = clock.nowMs();
     }
 
-    /// Does a bounded amount of work, and returns whether there may be more to do at once.
-    ///
-    /// @param wanted the staged partitions, of any sinks, that this process should copy
+    @Override
     public boolean doWork(Set<Partition> wanted) {
-        failure = failure != null ? failure : failureOfLog();
+        failure = failure != null ? failure : StagedReaders.failureOf(log);
         if (failure != null) {
             return false;
         }
@@ -58,11 +52,6 @@ public final class SinkCopiers implements AutoCloseable {
             failure = String.valueOf(e.getMessage());
             return false;
         }
-    }
-
-    private @Nullable String failureOfLog() {
-        var losses = log.landmarks().losses();
-        return losses.isEmpty() ? log.failure() : losses.getFirst().lossText();
     }
 
     private boolean giveTurns(Set<Partition> wanted, long nowMs) {
@@ -91,12 +80,12 @@ public final class SinkCopiers implements AutoCloseable {
         return appender;
     }
 
-    /// Whether it holds no partition, and is claiming none.
+    @Override
     public boolean isIdle() {
         return copiers.isEmpty();
     }
 
-    /// Why it has stopped for good, or null. Its log must then send nothing more.
+    @Override
     public @Nullable String failure() {
         return failure;
     }

@@ -8,19 +8,22 @@ import dev.tidewater.core.log.TrimmedException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/// Finds the last [CopyState] that counts before an offset. That is nearly always the last record.
-final class StateSearch implements AutoCloseable {
+/// Finds the last record of a [StateLog] that counts before an offset. That is nearly always the last record.
+final class StateSearch<S extends Placed<S>> implements AutoCloseable {
     private static final int STRETCH = 8;
 
     private final Log log;
     private final Partition partition;
+    private final Class<S> type;
     private @Nullable LogReader reader;
     private long start;
     private long from;
     private long to;
-    private CopyState found = CopyState.NONE;
+    private S found;
 
-    StateSearch(Log log, Partition partition, long before) {
+    StateSearch(Log log, Partition partition, long before, Class<S> type, S none) {
+        this.type = type;
+        this.found = none;
         this.log = log;
         this.partition = partition;
         beginStretch(before);
@@ -28,7 +31,7 @@ final class StateSearch implements AutoCloseable {
 
     /// Null until it is known.
     @Nullable
-    CopyState result() {
+    S result() {
         while (reader != null) {
             try {
                 if (!readStretch(reader)) {
@@ -46,7 +49,7 @@ final class StateSearch implements AutoCloseable {
     private boolean readStretch(LogReader open) {
         for (LogRecord record; open.position() < to && (record = open.peek()) != null; open.advance()) {
             if (record.offset() < to) {
-                found = Objects.requireNonNullElse(CopyState.of(record), found);
+                found = Objects.requireNonNullElse(Placed.of(record, type), found);
             }
         }
         return open.position() >= to;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.Partitioning;
 import dev.tidewater.api.graph.Adoption;
+import dev.tidewater.api.graph.CallNames;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.api.graph.Rules;
@@ -23,6 +24,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// A job's stages and topics. They are those of its [Wiring], whichever of them one version uses.
@@ -217,10 +219,28 @@ public final class Layout {
         return all;
     }
 
-    /// Whether a topic is one of the two that an adopted sink has for itself.
-    public boolean servesAdoption(String topic) {
-        return adoptedSinks().stream()
-                .anyMatch(sink -> sink.staged().equals(topic) || sink.copyLog().equals(topic));
+    public List<CallSite> callSites() {
+        return CallNames.in(graph).stream()
+                .map(names -> new CallSite(names, spec.firstSizes().exchangeLanes()))
+                .toList();
+    }
+
+    /// The topics that say how far adopted sinks have been copied, and calls made. Each has as many partitions as
+    /// the sink that it is about. As sinks that no lane writes, they are grown and taken over together with those.
+    public List<Topic> progressLogs() {
+        return Stream.concat(
+                        adoptedSinks().stream()
+                                .map(sink -> new Topic(sink.copyLog(), sink.partitions(), Topic.Use.SINK)),
+                        callSites().stream()
+                                .map(site -> new Topic(site.names().progress(), site.partitions(), Topic.Use.SINK)))
+                .toList();
+    }
+
+    /// Whether a topic is such a log, or a sink that only the job's own copiers or callers read.
+    public boolean isOwnSink(String topic) {
+        return progressLogs().stream().anyMatch(log -> log.name().equals(topic))
+                || adoptedSinks().stream().anyMatch(sink -> sink.staged().equals(topic))
+                || callSites().stream().anyMatch(site -> site.names().requests().equals(topic));
     }
 
     /// The existing topics, and the adopted ones.
@@ -324,8 +344,7 @@ public final class Layout {
                             Topic.Use.SINK,
                             graph.wiring().compacts(sink.topic()))));
         }
-        // As a sink that no lane writes, a copy log is grown and taken over together with its staged sink.
-        adoptedSinks().forEach(sink -> add.accept(new Topic(sink.copyLog(), sink.partitions(), Topic.Use.SINK)));
+        progressLogs().forEach(add);
         return List.copyOf(topics.values());
     }
 }

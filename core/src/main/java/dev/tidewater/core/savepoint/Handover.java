@@ -157,7 +157,7 @@ public record Handover(
     private boolean keepsPlaces(Layout layout, Topic topic) {
         return topic.isCompactedSink()
                 || (topic.use() == Topic.Use.SINK
-                        && !layout.servesAdoption(topic.name())
+                        && !layout.isOwnSink(topic.name())
                         && !topic.name().equals(layout.graph().rejectsTopic())
                         && !allowed.movesKeys());
     }

@@ -58,7 +58,7 @@ final class Endpoints {
     private final CoordinatorLoop loop;
     private final Supplier<List<String>> brokerProblems;
     private final Supplier<SchemaDesk> schemas;
-    private final AdoptionWatch adoptions;
+    private final StagedWatch staged;
     private volatile int foundRevision;
 
     Endpoints(
@@ -67,8 +67,8 @@ final class Endpoints {
             CoordinatorLoop loop,
             Supplier<List<String>> brokerProblems,
             Supplier<SchemaDesk> schemas,
-            AdoptionWatch adoptions) {
-        this.adoptions = adoptions;
+            StagedWatch staged) {
+        this.staged = staged;
         this.schemas = schemas;
         this.brokerProblems = brokerProblems;
         this.cluster = cluster;
@@ -154,7 +154,7 @@ final class Endpoints {
         return leader.status()
                 .with(brokerProblems.get())
                 .with(schemas.get().problems())
-                .with(adoptions.problems());
+                .with(staged.problems());
     }
 
     private Reply metrics(UnaryOperator<StatusView> shown) {
@@ -170,7 +170,8 @@ final class Endpoints {
                                 shown.apply(status(leader)),
                                 leader.top(),
                                 schemas.get().view(),
-                                adoptions.backlogs()))
+                                staged.backlogs(),
+                                staged.calls()))
                         : Optional.empty())
                 : Optional.empty();
         return Reply.text(Metrics.text(figures));
@@ -230,7 +231,7 @@ final class Endpoints {
 
     private Object acceptGap(Request request) {
         String topic = request.need("topic", text -> text);
-        List<String> ofSink = adoptions.accept(topic);
+        List<String> ofSink = staged.accept(topic);
         return !ofSink.isEmpty()
                 ? ofSink
                 : loop.command(leader ->

@@ -20,7 +20,12 @@ import java.util.function.Function;
 
 /// The status as Prometheus's metrics. A standby reports only that it is one, so nothing is counted twice.
 final class Metrics {
-    record Figures(StatusView status, TopView top, SchemasView schemas, List<AdoptionWatch.Backlog> backlogs) {}
+    record Figures(
+            StatusView status,
+            TopView top,
+            SchemasView schemas,
+            List<StagedWatch.Backlog> backlogs,
+            List<CallBacklog> calls) {}
 
     private final Scrape scrape = new Scrape();
 
@@ -34,6 +39,7 @@ final class Metrics {
             metrics.cluster(known.status());
             metrics.schemas(known.schemas());
             metrics.adoptions(known.backlogs());
+            metrics.calls(known.calls());
             StageMetrics.addLoad(metrics.scrape, known.top());
         });
         return metrics.scrape.text();
@@ -89,12 +95,26 @@ final class Metrics {
         one("registry_failures_total", "Requests to the registry that have failed.", schemas.failedRequests());
     }
 
-    private void adoptions(List<AdoptionWatch.Backlog> backlogs) {
+    private void adoptions(List<StagedWatch.Backlog> backlogs) {
         var records = scrape.family("adopted_sink_backlog_records", "Staged records that are not known to be copied.");
         var stalled = scrape.family("adopted_sink_stalled_seconds", "How long some of them have got no further.");
-        for (AdoptionWatch.Backlog backlog : backlogs) {
+        for (StagedWatch.Backlog backlog : backlogs) {
             records.add(Labels.of("topic", backlog.topic()), backlog.records());
             stalled.add(Labels.of("topic", backlog.topic()), backlog.stalledMs() / 1000);
+        }
+    }
+
+    private void calls(List<CallBacklog> calls) {
+        var inFlight = scrape.family("calls_in_flight", "Calls to a service that have begun and not ended.");
+        var records = scrape.family("call_backlog_records", "Requests and probes that no worker has taken.");
+        var waited = scrape.family("call_wait_seconds", "How long the oldest of those has waited.");
+        var failures = scrape.family("call_failures_in_a_row", "Attempts that have failed since the last answer.");
+        for (CallBacklog call : calls) {
+            Labels labels = Labels.of("call", call.name());
+            inFlight.add(labels, call.inFlight());
+            records.add(labels, call.records());
+            waited.add(labels, call.waitedMs() / 1000);
+            failures.add(labels, call.worst().failures());
         }
     }
 

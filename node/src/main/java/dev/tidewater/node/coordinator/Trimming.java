@@ -12,6 +12,7 @@ import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.job.AdoptedSinks;
+import dev.tidewater.node.job.CallSites;
 import dev.tidewater.node.job.JobRecord;
 import dev.tidewater.node.job.SharedTables;
 import dev.tidewater.node.job.StoredAmendments;
@@ -88,7 +89,7 @@ final class Trimming {
                 .find(Setting.SINK_RETENTION)
                 .ifPresent(given -> topicsFor(Topic.Use.SINK).forEach(sink -> retentions.put(sink, given)));
         topicsFor(Topic.Use.SINK)
-                .filter(cluster.layout()::servesAdoption)
+                .filter(cluster.layout()::isOwnSink)
                 .forEach(topic -> retentions.put(topic, cluster.config().get(Setting.INPUT_RETENTION)));
         // A restore may have adopted what was the former job's own sink.
         cluster.layout().adoptedSinks().forEach(sink -> retentions.remove(sink.topic()));
@@ -141,11 +142,11 @@ final class Trimming {
         });
     }
 
-    /// Staged output stays until it has been copied.
+    /// Staged output stays until it has been copied, and requests until their calls have ended.
     private Map<Partition, Long> withCopiers(Map<Partition, Long> needed) {
         Map<Partition, Long> all = new HashMap<>(needed);
-        AdoptedSinks.neededFrom(topics, cluster.layout())
-                .forEach((partition, offset) -> all.merge(partition, offset, Math::min));
+        Stream.of(AdoptedSinks.neededFrom(topics, cluster.layout()), CallSites.neededFrom(topics, cluster.layout()))
+                .forEach(own -> own.forEach((partition, offset) -> all.merge(partition, offset, Math::min)));
         return all;
     }
 

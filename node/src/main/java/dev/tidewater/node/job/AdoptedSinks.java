@@ -1,7 +1,7 @@
 package dev.tidewater.node.job;
 
-import dev.tidewater.core.adoption.CopyLog;
 import dev.tidewater.core.adoption.CopyState;
+import dev.tidewater.core.adoption.StateLog;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.LogReader;
@@ -24,7 +24,6 @@ import org.apache.kafka.common.acl.AclOperation;
 
 /// What commands and the leader ask about a job's adopted sinks. Every method blocks.
 public final class AdoptedSinks {
-    private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final Duration LAST_COPIES = Duration.ofSeconds(5);
     private static final Duration POLL = Duration.ofMillis(250);
 
@@ -53,25 +52,14 @@ public final class AdoptedSinks {
 
     /// One for each staged partition.
     public static List<CopyState> statesOf(KafkaLog log, AdoptedSink sink) {
-        List<CopyLog> logs = IntStream.range(0, sink.partitions())
-                .mapToObj(index -> new CopyLog(log, sink.copyLog(index)))
-                .toList();
-        try {
-            log.await(
-                    "the records of " + sink.copyLog(),
-                    TIMEOUT,
-                    () -> logs.stream().filter(CopyLog::catchUp).toList().size() == logs.size());
-            return logs.stream().map(CopyLog::state).toList();
-        } finally {
-            logs.forEach(CopyLog::close);
-        }
+        return StateLogs.newest(log, sink.copyLog(), sink.partitions(), partition -> CopyState.follow(log, partition));
     }
 
     /// Lets a staged partition go on if it waits for consent.
     public static void consent(KafkaLog log, Partition copyLog) {
-        try (CopyLog states = new CopyLog(log, copyLog)) {
+        try (StateLog<CopyState> states = CopyState.follow(log, copyLog)) {
             while (true) {
-                log.await("the records of " + copyLog, TIMEOUT, states::catchUp);
+                log.await("the records of " + copyLog, StateLogs.TIMEOUT, states::catchUp);
                 if (states.state().consent() != CopyState.Consent.AWAITED) {
                     return;
                 }
@@ -135,7 +123,7 @@ public final class AdoptedSinks {
             try (LogReader rest = log.read(staged, from, Log.Isolation.REPLICATED)) {
                 log.await(
                         "the end of " + staged,
-                        TIMEOUT,
+                        StateLogs.TIMEOUT,
                         () -> end.isDone() && (rest.peek() != null || rest.position() >= end.join()));
                 return rest.peek() == null;
             }

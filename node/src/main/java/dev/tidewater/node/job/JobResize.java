@@ -188,7 +188,7 @@ public record JobResize(Cluster cluster, Topics topics) {
     /// The topics of the sources' lanes that only the job writes to: annexes, and the copies of bridged topics.
     private static List<Topic> sourcesOf(Layout layout) {
         return layout.topics().stream()
-                .filter(topic -> topic.use() == Topic.Use.SOURCE && !TopicClaims.isUsers(layout, topic))
+                .filter(topic -> topic.use() == Topic.Use.SOURCE && !TopicClaims.isForProducers(layout, topic.name()))
                 .toList();
     }
 

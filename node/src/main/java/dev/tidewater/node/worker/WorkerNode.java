@@ -2,6 +2,7 @@ package dev.tidewater.node.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.guard.JobProcess;
 import dev.tidewater.broker.Restart;
 import dev.tidewater.core.log.Partition;
@@ -18,20 +19,21 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /// A running worker. It has writers for each layout that the job's record names.
 public final class WorkerNode {
     private final Writers.Host host;
     private final Cluster first;
-    private final Copying copying = new Copying(() -> withOutput().cluster, this::stagedPartitions);
+    private final StagedThreads staged = new StagedThreads(() -> withOutput().cluster, this::stagedPartitions);
 
     /// By incarnation.
     private final ConcurrentNavigableMap<Integer, Writers> layouts = new ConcurrentSkipListMap<>();
@@ -60,7 +62,7 @@ public final class WorkerNode {
         config.find(Setting.HEALTH_PORT)
                 .ifPresent(port ->
                         HealthServer.start(new InetSocketAddress(config.get(Setting.LISTEN), port), this::isReady));
-        copying.start();
+        staged.start();
         new RecordWatch(cluster, this::heed, _ -> {}).start();
     }
 
@@ -120,10 +122,10 @@ public final class WorkerNode {
         return withOutput().loops;
     }
 
-    private Set<Partition> stagedPartitions() {
-        return loops().stream()
-                .flatMap(loop -> loop.stagedPartitions().stream())
-                .collect(Collectors.toSet());
+    private Map<Partition, Graph> stagedPartitions() {
+        Map<Partition, Graph> all = new HashMap<>();
+        loops().forEach(loop -> all.putAll(loop.stagedPartitions()));
+        return all;
     }
 
     /// Whether the leader knows all of its writers.
@@ -134,6 +136,6 @@ public final class WorkerNode {
     /// Hands its bins over if it can, and returns when the process may end. A successor's bins are taken over.
     public void leave() {
         new Departure(host.name(), loops(), first).run(first.config().get(Setting.LEAVE_TIMEOUT));
-        copying.release();
+        staged.release();
     }
 }

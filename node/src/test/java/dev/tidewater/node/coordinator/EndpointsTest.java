@@ -33,7 +33,7 @@ class EndpointsTest {
                     new CoordinatorLoop(),
                     List::of,
                     () -> fail("no desk"),
-                    new AdoptionWatch(cluster, () -> false))
+                    new StagedWatch(cluster, () -> false))
             .routes();
 
     @Test

@@ -79,7 +79,7 @@ public final class Janitor {
     private void clean(SimPartition sink, long before) {
         if (world.layout().graph().wiring().compacts(sink.name().topic())) {
             Cleaner.compactSink(sink, before);
-        } else if (!world.layout().servesAdoption(sink.name().topic())) {
+        } else if (!world.layout().isOwnSink(sink.name().topic())) {
             sink.trim(before);
         }
     }

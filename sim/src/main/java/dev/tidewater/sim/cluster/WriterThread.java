@@ -64,7 +64,7 @@ public final class WriterThread implements Link {
                 this,
                 node.machine());
         worker.setExporter(cluster.archive().exporterOf(actor));
-        worker.onStagedPartitions(own -> stagedPartitions = own);
+        worker.onStagedPartitions(own -> stagedPartitions = own.keySet());
         cluster.register(writer.id(), this);
         world.scheduler().note(() -> writer + " starts");
         actor.start(this::dutyCycle);

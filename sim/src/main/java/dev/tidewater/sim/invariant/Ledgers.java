@@ -43,8 +43,8 @@ public final class Ledgers {
                 .observe(stored -> scheduler.note(() -> "cluster ledger " + text(stored)));
         for (Topic topic : layout.topics()) {
             boolean hasOutput = topic.use() == Topic.Use.SINK
-                    && layout.adoptedSinks().stream()
-                            .noneMatch(sink -> sink.copyLog().equals(topic.name()));
+                    && layout.progressLogs().stream()
+                            .noneMatch(log -> log.name().equals(topic.name()));
             for (int index = 0; hasOutput && index < topic.partitions(); index++) {
                 SimPartition sink = brokers.partition(new Partition(topic.name(), index));
                 sink.observe(stored -> onSinkRecord(sink, stored));

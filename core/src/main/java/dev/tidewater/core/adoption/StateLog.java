@@ -12,17 +12,25 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/// Follows the [CopyState] of one staged partition, and changes it by compare-and-set.
-public final class CopyLog implements AutoCloseable {
+/// Follows a state that is kept in a partition as JSON, and changes it by compare-and-set.
+public final class StateLog<S extends Placed<S>> implements AutoCloseable {
     private final Log log;
     private final Partition partition;
+    private final Class<S> type;
+    private final S none;
     private final CompletableFuture<Long> end;
-    private @Nullable StateSearch search;
+    private @Nullable StateSearch<S> search;
     private @Nullable LogReader reader;
-    private CopyState state = CopyState.NONE;
+    private S state;
     private long proposedAt = -1;
 
-    public CopyLog(Log log, Partition partition) {
+    /// Begins to look for the last state.
+    ///
+    /// @param none the state of an empty log
+    public StateLog(Log log, Partition partition, Class<S> type, S none) {
+        this.type = type;
+        this.none = none;
+        this.state = none;
         this.log = log;
         this.partition = partition;
         this.end = log.provenEnd(partition);
@@ -36,8 +44,8 @@ public final class CopyLog implements AutoCloseable {
             if (!Answers.hasCome(end)) {
                 return false;
             }
-            search = search == null ? new StateSearch(log, partition, end.resultNow()) : search;
-            CopyState last = search.result();
+            search = search == null ? new StateSearch<>(log, partition, end.resultNow(), type, none) : search;
+            S last = search.result();
             if (last == null) {
                 return false;
             }
@@ -45,12 +53,12 @@ public final class CopyLog implements AutoCloseable {
             reader = log.read(partition, end.resultNow(), Log.Isolation.REPLICATED);
         }
         for (LogRecord record; (record = reader.peek()) != null; reader.advance()) {
-            state = Objects.requireNonNullElse(CopyState.of(record), state);
+            state = Objects.requireNonNullElse(Placed.of(record, type), state);
         }
         return reader.position() > proposedAt;
     }
 
-    public CopyState state() {
+    public S state() {
         return state;
     }
 
@@ -60,7 +68,7 @@ public final class CopyLog implements AutoCloseable {
     }
 
     /// It has no effect if any other record gets in first. It follows a [#catchUp] that has returned true.
-    public void propose(CopyState next) {
+    public void propose(S next) {
         proposedAt = requireNonNull(reader).position();
         log.appender(partition).append(new Slice(), Slice.of(Json.write(next.placedAt(proposedAt))));
     }

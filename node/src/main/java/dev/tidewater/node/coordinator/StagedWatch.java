@@ -2,7 +2,6 @@ package dev.tidewater.node.coordinator;
 
 import dev.tidewater.core.adoption.CopyState;
 import dev.tidewater.core.log.LogGapException;
-import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.AdoptedSink;
 import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.KafkaLog;
@@ -10,22 +9,22 @@ import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.job.AdoptedSinks;
+import dev.tidewater.node.job.CallSites;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Follows the copying to adopted sinks while its coordinator leads, for `status` and the metrics. It goes by the logs
-/// alone, so it also notices a partition that no worker copies.
-final class AdoptionWatch implements Runnable {
-    private static final Logger LOG = LoggerFactory.getLogger(AdoptionWatch.class);
+/// Follows the copying to adopted sinks, and the calls to services, while its coordinator leads. That is for `status`
+/// and the metrics. It goes by the logs alone, so it also notices a partition that no worker reads.
+final class StagedWatch implements Runnable {
+    private static final Logger LOG = LoggerFactory.getLogger(StagedWatch.class);
     private static final Duration INTERVAL = Duration.ofSeconds(2);
     private static final long ALARMING_MS = 10_000;
 
@@ -40,22 +39,20 @@ final class AdoptionWatch implements Runnable {
             long stalledMs,
             @Nullable String problem) {}
 
-    /// When a staged partition was first seen with more to copy from an offset on.
-    private record Wait(long offset, long sinceNs) {}
-
     private final Cluster cluster;
     private final BooleanSupplier leads;
-    private final Map<Partition, Wait> waits = new HashMap<>();
+    private final Stalls stalls = new Stalls();
     private volatile List<Backlog> backlogs = List.of();
+    private volatile List<CallBacklog> calls = List.of();
 
-    AdoptionWatch(Cluster cluster, BooleanSupplier leads) {
+    StagedWatch(Cluster cluster, BooleanSupplier leads) {
         this.cluster = cluster;
         this.leads = leads;
     }
 
     @Override
     public void run() {
-        while (!cluster.layout().adoptedSinks().isEmpty()) {
+        while (!cluster.layout().progressLogs().isEmpty()) {
             Waits.until(Waits.FOREVER, INTERVAL, leads);
             try (Topics topics = Topics.open(cluster.kafka());
                     KafkaLog log = topics.openLog()) {
@@ -64,9 +61,16 @@ final class AdoptionWatch implements Runnable {
                             .map(sink ->
                                     backlogOf(sink, AdoptedSinks.statesOf(log, sink), topics.endOffsets(sink.staged())))
                             .toList();
+                    calls = cluster.layout().callSites().stream()
+                            .map(site -> CallBacklog.of(
+                                    site,
+                                    CallSites.progressOf(log, site),
+                                    topics.endOffsets(site.names().requests()),
+                                    stalls))
+                            .toList();
                 }
             } catch (KafkaException | LogGapException e) {
-                LOG.warn("The adopted sinks are looked at later: {}", e.toString());
+                LOG.warn("The adopted sinks and the calls are looked at later: {}", e.toString());
                 Waits.sleep(INTERVAL);
             }
         }
@@ -79,7 +83,8 @@ final class AdoptionWatch implements Runnable {
         for (int index = 0; index < states.size(); index++) {
             CopyState state = states.get(index);
             long left = Math.max(0, ends.get(index) - state.position().offset());
-            long stalledMs = stalledMs(sink.staged(index), state.position().offset(), left > 0);
+            long stalledMs =
+                    stalls.stalledMs(sink.staged(index), state.position().offset(), left > 0);
             records += left;
             longestMs = Math.max(longestMs, stalledMs);
             if (state.consent() == CopyState.Consent.AWAITED) {
@@ -98,12 +103,8 @@ final class AdoptionWatch implements Runnable {
         return new Backlog(sink.topic(), records, longestMs, problem);
     }
 
-    private long stalledMs(Partition staged, long offset, boolean hasMore) {
-        long nowNs = System.nanoTime();
-        Wait wait = waits.compute(
-                staged,
-                (_, old) -> !hasMore ? null : old != null && old.offset() == offset ? old : new Wait(offset, nowNs));
-        return wait == null ? 0 : Duration.ofNanos(nowNs - wait.sinceNs()).toMillis();
+    List<CallBacklog> calls() {
+        return calls;
     }
 
     List<Backlog> backlogs() {
@@ -111,10 +112,14 @@ final class AdoptionWatch implements Runnable {
     }
 
     List<String> problems() {
-        return backlogs.stream().map(Backlog::problem).filter(Objects::nonNull).toList();
+        return Stream.concat(
+                        backlogs.stream().map(Backlog::problem).filter(Objects::nonNull),
+                        calls.stream().flatMap(call -> call.problems().stream()))
+                .toList();
     }
 
-    /// Lets the copying to a topic go on, and returns what it waited at. That is nothing unless the topic is adopted.
+    /// Lets the copying to a topic go on, and returns what it waited at. That is nothing unless the topic is
+    /// adopted.
     List<String> accept(String topic) {
         List<String> accepted = new ArrayList<>();
         for (AdoptedSink sink : cluster.layout().adoptedSinks()) {
