@@ -12,6 +12,7 @@ import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.tidewater.testing.KnownBug;
 import java.sql.Time;
 import java.sql.Timestamp;
 import java.time.Instant;
@@ -169,6 +170,17 @@ class JsonValuesTest {
     }
 
     record Birthday(Date day) {}
+
+    @Test
+    @KnownBug(id = "crate-6", failsWith = "the key of another job's sink")
+    void aKeyWithAnEarlyDateIsReadFromATopic() {
+        String key =
+                Jsons.written(Use.KEY, Birthday.class, new Birthday(Date.from(Instant.parse("1990-05-01T00:00:00Z"))));
+
+        assertThat(catchThrowable(() -> Jsons.read(Birthday.class, key)))
+                .as("the key of another job's sink")
+                .isNull();
+    }
 
     record DeclaredBirthday(
             @JsonFormat(shape = JsonFormat.Shape.NUMBER) Date day) {}

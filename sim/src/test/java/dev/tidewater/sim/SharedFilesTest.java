@@ -27,7 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /// Standbys begin with an empty job, and so share no file with their owners. Many keys then get one event each, and
-/// a few go on changing. Pins move every twelve seconds.
+/// a few go on changing. A checkpoint comes every three seconds, and pins move every twelve.
 class SharedFilesTest {
     private static final int COLD_KEYS = 400;
     private static final int HOT_KEYS = 8;
@@ -36,7 +36,7 @@ class SharedFilesTest {
     private final Ledgers ledgers = new Ledgers(scene.world.layout(), scene.world.brokers(), scene.world.scheduler());
     private final LaneLedger ledger = ledgers.of(new LaneId(0, 0));
     private final List<String> expected = new ArrayList<>();
-    private BinSet renewed = BinSet.EMPTY;
+    private final List<Integer> renewed = new ArrayList<>();
     private int rounds;
 
     SharedFilesTest() {
@@ -47,7 +47,9 @@ class SharedFilesTest {
         ledgers.watch(new Invariant() {
             @Override
             public void onDecision(LaneId lane, LedgerRecord record, BinSet bins) {
-                renewed = record instanceof LedgerRecord.Unfollow ? renewed.union(bins) : renewed;
+                if (record instanceof LedgerRecord.Unfollow) {
+                    bins.stream().forEach(renewed::add);
+                }
             }
         });
         sendToColdKeys(1);
@@ -58,15 +60,14 @@ class SharedFilesTest {
         scene.close();
     }
 
+    /// Bin 3 has five of the hot keys. Only its new files come to an eighth of its size again within this time.
     @Test
-    void anOldStandbyIsRenewedOnceAndThenUploadsLittleWhenItIsPromoted() {
-        sendRounds(5);
-        passWithoutChanges(45);
-        assertThat(renewed).isEqualTo(ledger.all());
-        renewed = BinSet.EMPTY;
-        passWithoutChanges(30);
-        assertThat(renewed).isEqualTo(BinSet.EMPTY);
-        sendRounds(5);
+    void anOldStandbyIsRenewedRarelyAndThenUploadsLittleWhenItIsPromoted() {
+        sendRounds(30);
+        assertThat(renewed).containsExactlyInAnyOrder(0, 1, 2, 3);
+        renewed.clear();
+        sendRounds(50);
+        assertThat(renewed).isIn(List.of(), List.of(3));
 
         long before = sum(SimDrive::uploadedBytes);
         WorkerNode owner = holderOfBinZero(true);
@@ -131,14 +132,6 @@ class SharedFilesTest {
         }
     }
 
-    /// Records without a key are rejected. They change no cell, but bring new checkpoints, and so new pins.
-    private void passWithoutChanges(int seconds) {
-        for (int i = 0; i < seconds; i++) {
-            scene.send("", "keyless");
-            scene.pass(1);
-        }
-    }
-
     private void sendRound() {
         rounds++;
         IntStream.range(0, HOT_KEYS).forEach(key -> {
@@ -165,7 +158,7 @@ class SharedFilesTest {
     private static Setup setup() {
         return Setup.standard(3, 1)
                 .withStandbys(1)
-                .withCheckpointInterval(50)
+                .withCheckpoints(250, 4)
                 .withInputRetention(100)
                 .withState(new StateHabits(false, 20 * MS, 0, Integer.MAX_VALUE, Integer.MAX_VALUE));
     }

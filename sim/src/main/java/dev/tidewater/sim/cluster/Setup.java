@@ -42,6 +42,11 @@ public record Setup(
     }
 
     public Setup withCheckpointInterval(long intervalMs) {
+        return withCheckpoints(intervalMs, worker.pinCheckpoints());
+    }
+
+    /// The same, with a standby's pin moved after so many rare checkpoints.
+    public Setup withCheckpoints(long intervalMs, int pinCheckpoints) {
         WorkerSettings changed = new WorkerSettings(
                 worker.heartbeatMs(),
                 intervalMs,
@@ -50,7 +55,7 @@ public record Setup(
                 worker.agendaBytes(),
                 worker.handoffBoundMs(),
                 worker.sliceItems(),
-                worker.pinCheckpoints());
+                pinCheckpoints);
         return new Setup(workers, threads, coordinators, changed, coordinator, state, delayUs, batchRecords);
     }
 

@@ -12,20 +12,26 @@ import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.core.wire.RelayHeader;
 import dev.tidewater.sim.log.Brokers;
 import dev.tidewater.sim.log.Stored;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /// An owner rejects an input only once no earlier owner of the bin can add to an exchange: each has said that its
-/// records are acknowledged, or is fenced at those brokers. One that has said so sends the exchanges no more.
-/// Until then the owner sends nothing there itself, unless it has stood by.
+/// records are acknowledged, or is fenced at those brokers. One that has said so sends the exchanges no more, and a
+/// leader relays only repeats of what it has appended itself. Until then the owner sends nothing there itself, unless
+/// it has stood by.
 ///
 /// It keeps its own list of those owners, and asks the brokers about fences, whatever the ledger concludes.
 public final class OpenSendersAreAwaited implements Invariant {
     private record Sender(Bin bin, int generation) {}
+
+    private record Sent(LaneId exchange, OutputPosition position, ByteBuffer key, ByteBuffer value) {}
 
     private final boolean hasStandbys;
     private final Layout layout;
@@ -38,6 +44,9 @@ public final class OpenSendersAreAwaited implements Invariant {
 
     private final Set<Sender> delivered = new HashSet<>();
 
+    /// What owners have appended themselves.
+    private final Set<Sent> appended = new HashSet<>();
+
     public OpenSendersAreAwaited(
             Layout layout, Brokers brokers, Ledgers ledgers, LongFunction<Layout> layoutOfWriter, boolean hasStandbys) {
         this.hasStandbys = hasStandbys;
@@ -48,7 +57,7 @@ public final class OpenSendersAreAwaited implements Invariant {
         layout.lanes().stream()
                 .filter(lane -> layout.stage(lane.stage()).kind() == Stage.Kind.EXCHANGE)
                 .forEach(lane -> brokers.partition(layout.stage(lane.stage()).partition(lane.index()))
-                        .observe(this::onExchanged));
+                        .observe(stored -> onExchanged(lane, stored)));
     }
 
     @Override
@@ -81,7 +90,7 @@ public final class OpenSendersAreAwaited implements Invariant {
         }
     }
 
-    private void onExchanged(Stored stored) {
+    private void onExchanged(LaneId exchange, Stored stored) {
         byte[] header = stored.payload().headers().get(OutputPosition.HEADER);
         if (header == null || stored.producer() == Stored.OUTSIDER) {
             return;
@@ -90,13 +99,26 @@ public final class OpenSendersAreAwaited implements Invariant {
             int binsPerLane = layout.stage(at.stage()).binsPerLane();
             Sender sender = new Sender(
                     new Bin(new LaneId(at.stage(), at.bin() / binsPerLane), at.bin() % binsPerLane), at.generation());
-            if (delivered.contains(sender) && !stored.payload().headers().containsKey(RelayHeader.NAME)) {
+            Sent sent = new Sent(
+                    exchange,
+                    at,
+                    wrap(stored.payload().key()),
+                    wrap(stored.payload().value()));
+            boolean isRelayed = stored.payload().headers().containsKey(RelayHeader.NAME);
+            if (delivered.contains(sender) && !(isRelayed && appended.contains(sent))) {
                 throw broken(sender + " sends to an exchange after it has called all its records acknowledged");
+            }
+            if (!isRelayed) {
+                appended.add(sent);
             }
             if (!hasStandbys) {
                 requireAlone(sender, "sends to an exchange");
             }
         });
+    }
+
+    private static ByteBuffer wrap(byte @Nullable [] bytes) {
+        return ByteBuffer.wrap(Objects.requireNonNullElse(bytes, new byte[0]));
     }
 
     private void requireAlone(Sender sender, String deed) {
