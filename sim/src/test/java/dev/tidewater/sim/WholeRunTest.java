@@ -38,6 +38,12 @@ class WholeRunTest {
         assertThat(run.retried()).isPositive();
     }
 
+    /// In this run, a bridge has rejects while it has added lanes, and a loss then undoes that resize.
+    @Test
+    void anUndoneResizeDropsNoRetriedReject() {
+        new WholeRun(WholeRun.FIRST_SEED + 83, List.of(Event.LOSS, Event.RESIZE, Event.LOSS), null).run();
+    }
+
     @Test
     void hotWorkersAreRelievedAmidAnUpgradeAResizeAndARestore() {
         WholeRun run =

@@ -16,9 +16,18 @@ import org.jspecify.annotations.Nullable;
 /// @param layout that of the job's newest version
 /// @param firstIncarnation rejects of an earlier one are those of the job that a restore has replaced
 /// @param lossMs when a loss in Kafka was last accepted, or 0
-public record RejectSorter(Layout layout, int firstIncarnation, long lossMs) {
+/// @param formerLanes see [dev.tidewater.core.coordinator.view.StatusView.PointsView]
+public record RejectSorter(
+        Layout layout,
+        int firstIncarnation,
+        long lossMs,
+        @Nullable Integer formerLanes) {
     public static final String BEFORE_LOSS =
             "their input is from before a loss in Kafka was accepted, and they may no longer stand";
+
+    private static final String IN_ADDED_LANE =
+            "they belong in a bridge's lane that a resize has added, and would be dropped if a loss undid that resize."
+                    + " Give the command again once `input-retention` has passed since the resize";
 
     /// Reasons are output, so their texts do not change.
     private static final String FOREIGN_COPY = "the record is the copy of a misplaced event, made for another job";
@@ -65,9 +74,18 @@ public record RejectSorter(Layout layout, int firstIncarnation, long lossMs) {
         if (reason.startsWith(FOREIGN_COPY)) {
             return "they are another job's copies";
         }
-        return Envelope.isRead(layout.graph(), source.id())
-                ? "the job reads their headers and timestamps, which rejects lack"
-                : null;
+        if (Envelope.isRead(layout.graph(), source.id())) {
+            return "the job reads their headers and timestamps, which rejects lack";
+        }
+        return source.bridgedTopic() != null && mayBeUndone(laneOf(reject, position)) ? IN_ADDED_LANE : null;
+    }
+
+    /// A bridge makes its copies again in the former lanes, but nobody would move a record that is no copy there.
+    private boolean mayBeUndone(Partition lane) {
+        if (formerLanes == null) {
+            return layout.spec().resizing() != null && lane.index() > 0;
+        }
+        return formerLanes > 0 && lane.index() >= formerLanes;
     }
 
     /// Where a producer with Java's partitioner would put it. For a bridge, that is among its copies.

@@ -1,5 +1,6 @@
 package dev.tidewater.core.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.BridgeTime;
@@ -87,7 +88,7 @@ class RejectSorterTest {
     })
     void onlyWholeEventsThatStandAreSentAgain(
             String topic, int incarnation, long stampMs, int key, int value, String reason, String obstacle) {
-        String found = new RejectSorter(LAYOUT, 2, LOSS_MS)
+        String found = new RejectSorter(LAYOUT, 2, LOSS_MS, 0)
                 .obstacleTo(new Reject(0, stampMs, sized(key), sized(value)), in(topic, incarnation), "" + reason);
 
         assertThat(String.valueOf(found)).contains(String.valueOf(obstacle));
@@ -97,13 +98,31 @@ class RejectSorterTest {
     void aRejectThatTheReplayAfterALossHasMadeAgainIsLeft() {
         OutputPosition remade = new OutputPosition(in("in", 2).stage(), 0, 1, 0, LOSS_MS, 0, 2);
 
-        assertThat(new RejectSorter(LAYOUT, 2, LOSS_MS).obstacleTo(new Reject(0, 900, sized(1), sized(1)), remade, ""))
+        assertThat(new RejectSorter(LAYOUT, 2, LOSS_MS, 0)
+                        .obstacleTo(new Reject(0, 900, sized(1), sized(1)), remade, ""))
                 .isEqualTo(RejectSorter.BEFORE_LOSS);
+    }
+
+    /// Of two lanes, Java's partitioner gives the key `a` the first and `d` the second.
+    @ParameterizedTest
+    @CsvSource({
+        "shop.bridge.feed, d, 1, a resize has added",
+        "shop.bridge.feed, a, 1,",
+        "shop.bridge.feed, d, 2,",
+        "shop.bridge.feed, d, 0,",
+        "shop.bridge.feed, d,  ,",
+        "in,               d, 1,"
+    })
+    void noneIsSentToALaneThatALossCouldTakeAway(String topic, String key, Integer formerLanes, String obstacle) {
+        String found = new RejectSorter(LAYOUT, 1, 0, formerLanes)
+                .obstacleTo(new Reject(0, 1, Slice.of(key.getBytes(UTF_8)), sized(1)), in(topic, 0), "");
+
+        assertThat(String.valueOf(found)).contains(String.valueOf(obstacle));
     }
 
     @Test
     void aBridgesRejectGoesToItsCopiesAndNotToItsTopic() {
-        RejectSorter sorter = new RejectSorter(LAYOUT, 1, 0);
+        RejectSorter sorter = new RejectSorter(LAYOUT, 1, 0, 0);
         OutputPosition position = in("shop.bridge.feed", 0);
 
         assertThat(sorter.inputOf(position)).isEqualTo("feed");

@@ -76,14 +76,14 @@ public final class RejectRetry {
         this.log = log;
         JobRecord job = cluster.job();
         book = new RetryBook(log, topicOf(job.name()), job.id());
-        JobVersion newest =
-                JobVersion.newestOf(cluster.operator().status().upgrades().versions());
+        StatusView status = cluster.operator().status();
+        JobVersion newest = JobVersion.newestOf(status.upgrades().versions());
         Layout layout = cluster.layout().of(newest, cluster.versions().graph(newest));
         long lossMs = cluster.operator().losses().stream()
                 .mapToLong(loss -> loss.acceptedMs() == null ? 0 : loss.acceptedMs())
                 .max()
                 .orElse(0);
-        sorter = new RejectSorter(layout, job.firstIncarnation(), lossMs);
+        sorter = new RejectSorter(layout, job.firstIncarnation(), lossMs, status.formerLanes());
     }
 
     /// Where the runs note what they send.

@@ -14,7 +14,6 @@ import dev.tidewater.core.input.RejectSorter;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.logbook.Loss;
 import dev.tidewater.core.model.Layout;
-import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.core.resize.Resizing;
 import dev.tidewater.core.wire.OutputPosition;
@@ -52,19 +51,10 @@ final class Retries {
     Retries(Deployment job) {
         this.job = job;
         job.world().scheduler().every(730 * MS, () -> {
-            forgetUndone();
             if (job.view(this::isSteady).orElse(false)) {
                 send();
             }
         });
-    }
-
-    /// The manual says that a loss which undoes a resize takes what was sent to a bridge's added lanes.
-    private void forgetUndone() {
-        for (Stage stage : job.cluster().recorded().stages()) {
-            sent.removeIf(each -> stage.topic().equals(each.lane.name().topic())
-                    && stage.partitions() <= each.lane.name().index());
-        }
     }
 
     static boolean isFragile(long value) {
@@ -112,7 +102,10 @@ final class Retries {
                 .max()
                 .orElse(0);
         RejectSorter sorter = new RejectSorter(
-                layout, resizing == null ? layout.spec().incarnation() : resizing.firstIncarnation(), lossMs);
+                layout,
+                resizing == null ? layout.spec().incarnation() : resizing.firstIncarnation(),
+                lossMs,
+                job.view(Coordinator::status).orElseThrow().formerLanes());
         for (SimPartition rejects : job.world().brokers().partitions(WholeJob.REJECTS)) {
             for (Stored reject : rejects.records()) {
                 if (isFragile(Item.of(0, reject.payload()).value()) && !taken.contains(reject)) {

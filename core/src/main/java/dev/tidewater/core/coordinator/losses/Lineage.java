@@ -140,7 +140,12 @@ final class Lineage {
                 formers.stream().mapToLong(former -> former.addNeeds(offsets)).reduce(Long.MAX_VALUE, Math::min);
         context.points()
                 .setFormerNeeds(new FormerNeeds(
-                        formers.stream().map(FormerLayout::incarnation).collect(Collectors.toSet()), offsets, fromMs));
+                        formers.stream().map(FormerLayout::incarnation).collect(Collectors.toSet()),
+                        offsets,
+                        fromMs,
+                        formers.isEmpty()
+                                ? 0
+                                : formers.getLast().layout().spec().lanes()));
     }
 
     /// State that was kept after a loss follows from no earlier point.

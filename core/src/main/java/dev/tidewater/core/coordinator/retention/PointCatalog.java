@@ -166,7 +166,9 @@ public final class PointCatalog {
         return all.isEmpty()
                 ? null
                 : new StatusView.PointsView(
-                        all.getFirst().takenMs(), all.getLast().takenMs());
+                        all.getFirst().takenMs(),
+                        all.getLast().takenMs(),
+                        formerNeeds == null ? null : formerNeeds.lanes());
     }
 
     /// Every seal, with the latest checkpoints that go with it. Damaged ones serve only if there are no others.

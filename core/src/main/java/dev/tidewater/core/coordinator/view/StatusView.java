@@ -61,6 +61,13 @@ public record StatusView(
         savepoints = Objects.requireNonNullElse(savepoints, SavepointsView.NONE);
     }
 
+    /// See [PointsView].
+    public @Nullable Integer formerLanes() {
+        return store == null || store.restorePoints() == null
+                ? null
+                : store.restorePoints().formerLanes();
+    }
+
     /// The same figures, from a leader that cannot vouch for them.
     public StatusView doubted(String why) {
         return with(false, List.of(why));
@@ -156,7 +163,11 @@ public record StatusView(
             @Nullable PointsView restorePoints) {}
 
     /// When the restore points were taken to which the job could go back after a loss.
-    public record PointsView(long newestMs, long oldestMs) {}
+    ///
+    /// @param formerLanes the fewest lanes that it could then have if that undid a resize, or 0 if none can be
+    ///     undone. It is null while the leader does not know.
+    public record PointsView(
+            long newestMs, long oldestMs, @Nullable Integer formerLanes) {}
 
     /// How far a later stage's time has got.
     ///
