@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Header;
+import dev.tidewater.core.log.LogReader.Reach;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Topic;
@@ -173,6 +174,14 @@ class FetchedRecordsTest {
             if (records.fetchOffset() < log.end && random.nextInt(3) == 0) {
                 log.fetchInto(records);
             }
+            long from = random.nextLong(records.position(), log.end + 1);
+            List<Seen> scanned = new ArrayList<>();
+            assertThat(records.previewFrom(from, record -> scanned.add(Seen.of(record))))
+                    .isEqualTo(Reach.END);
+            assertThat(scanned)
+                    .isEqualTo(expected.stream()
+                            .filter(seen -> seen.offset() >= from && seen.offset() < records.fetchOffset())
+                            .toList());
             List<Seen> previewed = new ArrayList<>();
             records.preview(random.nextInt(5), record -> previewed.add(Seen.of(record)));
             assertThat(previewed).isEqualTo(expected.subList(passed, passed + previewed.size()));

@@ -62,13 +62,13 @@ final class LoadedScene implements AutoCloseable {
 
     private record Output(String sink, long dueMs, long waitMs) {}
 
-    private record Answering(String name, Load load, LongConsumer spend) implements Job {
+    private record Answering(String name, Load load, Partitioning partitioning, LongConsumer spend) implements Job {
         private static final ValueState<Long> LAST = new ValueState<>("last", Codecs.longs());
         private static final long CLOSING_MS = CLOSING_SECONDS * 1_000L;
 
         @Override
         public void define(Flow flow, Params params) {
-            var both = flow.source("in", Codecs.strings(), Codecs.strings(), Partitioning.JAVA)
+            var both = flow.source("in", Codecs.strings(), Codecs.strings(), partitioning)
                     .process("answer", answer());
             var answers = both.fromEvents();
             answers.map(String::valueOf).sink(ANSWERS, Codecs.strings());
@@ -131,8 +131,12 @@ final class LoadedScene implements AutoCloseable {
     private int unanswered;
 
     LoadedScene(Setup setup, int lanes, int bins, Load load) {
+        this(setup, lanes, bins, load, Partitioning.JAVA);
+    }
+
+    LoadedScene(Setup setup, int lanes, int bins, Load load, Partitioning partitioning) {
         this.load = load;
-        Job job = new Answering("job", load, scheduler::spend);
+        Job job = new Answering("job", load, partitioning, scheduler::spend);
         Layout layout = new Layout(Flow.graphOf(job, Map.of()), new JobSpec(lanes, bins, 1, 4, "secret", Map.of()));
         world = World.of(layout, setup, scheduler, new Dice(1));
         cluster = new Cluster(world);

@@ -156,7 +156,8 @@ public final class EventBlock implements LaneEvent {
                 && next.timestampMs() == plainStampMs
                 && lane.treatsLikeNeighbour(next.offset(), offset(count - 1));
         if (!follows && timeMs != Long.MAX_VALUE) {
-            timeMs = isPlain || record.isTick() ? requireNonNull(dating).timeAt(record, timeMs) : Long.MAX_VALUE;
+            boolean mayBePassed = isPlain || record.kind == InputRecord.Kind.CONTROL;
+            timeMs = mayBePassed ? requireNonNull(dating).timeAt(record, timeMs) : Long.MAX_VALUE;
         }
         plainStampMs = isPlain ? next.timestampMs() : NO_STAMP;
         if (!isPlain) {
@@ -184,7 +185,7 @@ public final class EventBlock implements LaneEvent {
         return count;
     }
 
-    /// How many of the first records have a [#timeMs]. Each of those is a plain event or a tick.
+    /// How many of the first records have a [#timeMs]. Each of those is a plain event, a tick or a frontier.
     public int datedCount() {
         return datedCount;
     }

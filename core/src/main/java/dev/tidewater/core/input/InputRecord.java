@@ -99,6 +99,19 @@ public final class InputRecord implements LaneEvent {
         return kind == Kind.EVENT && !claimsOrigin && !isVoid;
     }
 
+    /// Whether it [#isPlain], and not too large to be run.
+    public boolean isRunnable() {
+        return isPlain() && !isTooLarge();
+    }
+
+    /// The time at which it would run in a lane that waits and has this stamp, or 0 if it is no event there.
+    public long dueMs(long stampMs) {
+        if (kind != Kind.EVENT) {
+            return 0;
+        }
+        return origin != null ? origin.timeMs() : stampMs;
+    }
+
     /// Whether it does nothing but move the lane's time on.
     public boolean isTick() {
         return kind == Kind.CONTROL && value().isNull();

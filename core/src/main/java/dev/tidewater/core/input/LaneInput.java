@@ -109,6 +109,21 @@ public final class LaneInput {
                 && record.header(ORIGIN_HEADER) == null;
     }
 
+    /// The same for [InputRecord#isRunnable], with a broker's stamp.
+    public boolean isSurelyRunnable(LogRecord record) {
+        return record.isStampedByBroker() && !InputRecord.isTooLarge(record) && isSurelyPlain(record);
+    }
+
+    /// Whether a lane's versions and layout let a plain event wait in the log. Up to a splice, the frontiers are
+    /// another
+    /// layout's. When a stage stops waiting for its source, its agendas hold events of that very time.
+    public boolean mayClear(long offset, long timeMs) {
+        return strays.areAwaitedWithin(offset, timeMs, timeMs)
+                && !splice.isBefore(offset)
+                && !runner.awaitsSourceAt(timeMs)
+                && !runner.awaitsSourceAt(timeMs - 1);
+    }
+
     int binOf(int keyHash) {
         return stage.binOf(keyHash);
     }
@@ -175,15 +190,18 @@ public final class LaneInput {
 
     /// Whether a record that takes the lane's time from `beforeMs` to `atMs` may be applied ahead of the cursor, as far
     /// as the record and the lane go. If not, neither may any later one.
-    public boolean mayRunAhead(InputRecord record, long beforeMs, long atMs) {
+    ///
+    /// @param isCleared whether the lane waits, and is known to have a frontier past that time
+    public boolean mayRunAhead(InputRecord record, long beforeMs, long atMs, boolean isCleared) {
         // A record without a key may be a handoff or an upgrade, which must find that no later record has been applied.
-        boolean mayBeOrder = record.key().isNull() && !record.isTick();
+        boolean mayBeOrder =
+                record.key().isNull() && !record.isTick() && !(isCleared && record.control instanceof Control.Frontier);
         boolean isBeyondCut = beforeMs < cutMs && atMs >= cutMs;
         boolean mayBeFencedOff = record.undeclaredOrigin != null;
         boolean mayBeginToWait = record.mayWait
                 || strays.areShownBy(record, atMs)
                 || strays.beginToBeDated(beforeMs, atMs)
-                || strays.areAwaitedWithin(record.offset(), beforeMs, atMs);
+                || (!isCleared && strays.areAwaitedWithin(record.offset(), beforeMs, atMs));
         return !(mayBeOrder || isBeyondCut || mayBeFencedOff || mayBeginToWait || record.isVoid);
     }
 

@@ -1,6 +1,7 @@
 package dev.tidewater.core.input;
 
 import dev.tidewater.core.bridge.FerryFence;
+import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.model.SourceOrder.Mode;
 import dev.tidewater.core.wire.Control;
@@ -33,11 +34,21 @@ public record SourceClock(Strays strays, int trialEvents) {
             stampMs = Math.max(stampMs, record.record().timestampMs());
         }
         if (strays.areAwaitedWithin(record.offset(), reachedMs, stampMs)) {
-            return new SourceOrder(Mode.WAITING, stampMs, 0);
+            return new SourceOrder(Mode.WAITING, stampMs, 0, keptThroughMs(before, timeMs, stampMs));
         }
         return strays.areRejectedAt(record.offset(), before.waits() ? reachedMs : stampMs)
                 ? SourceOrder.INDEPENDENT
                 : undeclaredOrderAfter(record, before, timeMs, stampMs);
+    }
+
+    /// Earlier rules did not note the times of copies, which can be as far ahead of the lane's stamp as clocks may
+    /// differ.
+    private long keptThroughMs(SourceOrder before, long timeMs, long stampMs) {
+        if (before.hasGate() || !strays.mayWaitInLogAt(timeMs)) {
+            return before.keptThroughMs();
+        }
+        boolean isFirst = Math.max(before.stampMs(), timeMs) <= SourceOrder.FIRST_MS;
+        return isFirst ? SourceOrder.FIRST_MS : stampMs + 2 * AgreedClock.TOLERANCE_MS;
     }
 
     /// For input from before the fifth rules. Under the fourth, a lane waited on trial at first, and for good once its

@@ -84,12 +84,17 @@ public final class Strays {
                 : runner.rulesAt(stampMs) >= Rules.FOURTH;
     }
 
+    /// Whether a lane with this time has a gate, if it waits.
+    boolean mayWaitInLogAt(long timeMs) {
+        return runner.rulesAt(timeMs) >= Rules.SEVENTH;
+    }
+
     /// Whether a step of time leaves the rules under which their copies had no time of their own.
     public boolean beginToBeDated(long fromMs, long toMs) {
         return arePossible && runner.rulesAt(fromMs) < Rules.FOURTH && runner.rulesAt(toMs) >= Rules.FOURTH;
     }
 
-    void onPlaced(long stampMs) {
+    public void onPlaced(long stampMs) {
         placedMs = Math.max(placedMs, stampMs);
     }
 

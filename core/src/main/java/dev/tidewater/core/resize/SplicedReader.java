@@ -7,6 +7,7 @@ import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,11 @@ final class SplicedReader extends ForwardingReader {
     @Override
     public @Nullable Landmark landmark() {
         return isBefore ? null : records.landmark();
+    }
+
+    @Override
+    public Reach previewFrom(long offset, Predicate<LogRecord> visitor) {
+        return isBefore ? Reach.FULL : records.previewFrom(offset, visitor);
     }
 
     @Override

@@ -2,7 +2,9 @@ package dev.tidewater.sim.invariant;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.ledger.Tenure;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
@@ -13,13 +15,23 @@ import dev.tidewater.sim.invariant.Invariant.Bin;
 import dev.tidewater.sim.log.Brokers;
 import dev.tidewater.sim.log.Stored;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /// Where each tenure's first handoff record has landed in its lane's time.
 public final class HandoffRecords {
-    /// @param untouchedMs the lane's first time of which nothing was due yet
+    /// @param untouched gives the lane's first time of which nothing was due yet
     /// @param stampMs the log's clock
-    private record Landing(long askedMs, long untouchedMs, long stampMs) {}
+    private record Landing(long plannedMs, LongSupplier untouched, long stampMs) {
+        long untouchedMs() {
+            return untouched.getAsLong();
+        }
+
+        long askedMs() {
+            return plannedMs == Tenure.AT_ONCE ? untouchedMs() : plannedMs;
+        }
+    }
 
     private record Term(Bin bin, int generation) {}
 
@@ -28,6 +40,7 @@ public final class HandoffRecords {
     private final OutputEqualsReference outputs;
     private final Map<LaneId, Long> untouchedMs = new HashMap<>();
     private final Map<LaneId, ExchangeTime> exchangeTimes = new HashMap<>();
+    private final Map<LaneId, JobVersion> announced = new HashMap<>();
     private final Map<Term, Landing> landings = new HashMap<>();
 
     public HandoffRecords(Layout layout, Brokers brokers, OutputEqualsReference outputs) {
@@ -57,10 +70,23 @@ public final class HandoffRecords {
                         .untouchedMs();
         };
         long nowMs = untouchedMs.merge(lane, byRecordMs, Math::max);
+        if (control instanceof Control.Upgrade(JobVersion version)) {
+            announced.merge(lane, version, (one, other) -> one.number() < other.number() ? other : one);
+        }
         if (control instanceof Control.Handoff(var bins, int generation, long timeMs)) {
-            Landing landing = new Landing(timeMs == Tenure.AT_ONCE ? nowMs : timeMs, nowMs, stored.timestampMs());
+            Landing landing = new Landing(timeMs, untouchedAtRecord(lane, nowMs), stored.timestampMs());
             bins.stream().forEach(bin -> landings.putIfAbsent(new Term(new Bin(lane, bin), generation), landing));
         }
+    }
+
+    /// Behind a gate, the events before a record run first, as far as later frontiers pass them.
+    private LongSupplier untouchedAtRecord(LaneId lane, long byFrontiersMs) {
+        JobVersion newest = announced.getOrDefault(lane, JobVersion.newestOf(List.of()));
+        if (layout.stage(lane.stage()).kind() != Stage.Kind.SOURCE || newest.rulesIn(layout.spec()) < Rules.SEVENTH) {
+            return () -> byFrontiersMs;
+        }
+        long stampMs = outputs.source(lane).stampMs();
+        return () -> Math.max(byFrontiersMs, Math.min(stampMs + 1, untouchedMs.getOrDefault(lane, 0L)));
     }
 
     /// The end that the record gave a tenure, or [Long#MAX_VALUE]. A time that has passed ends nothing, and the owner

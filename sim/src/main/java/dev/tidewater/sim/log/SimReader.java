@@ -8,6 +8,7 @@ import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.RewoundException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// Keeps one fetch under way while it has room. A fetch that finds nothing new waits at the broker.
@@ -160,6 +161,20 @@ final class SimReader implements LogReader {
                 visitor.accept(new RecordView().show(records.get(index)));
             }
         }
+    }
+
+    @Override
+    public Reach previewFrom(long offset, Predicate<LogRecord> visitor) {
+        view.spoil();
+        for (int index = Math.max(next, SimPartition.indexOf(records, offset)); index < fetchedIndex; index++) {
+            if (!partition.isAborted(records.get(index)) && !visitor.test(new RecordView().show(records.get(index)))) {
+                return Reach.REFUSED;
+            }
+        }
+        if (gap != null || !fetching) {
+            return Reach.FULL;
+        }
+        return fetchedTo >= reportedEnd ? Reach.END : Reach.FETCHING;
     }
 
     long overdueSinceNs() {

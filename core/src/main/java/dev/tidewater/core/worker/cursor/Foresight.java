@@ -3,6 +3,7 @@ package dev.tidewater.core.worker.cursor;
 import dev.tidewater.core.input.InputRecord;
 import dev.tidewater.core.input.LaneInput;
 import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.wire.Control;
 import org.jspecify.annotations.Nullable;
 
 /// Reads the records ahead of a cursor as the cursor will, without passing any.
@@ -10,9 +11,11 @@ final class Foresight {
     private final LaneInput input;
     private final Upgrades upgrades;
     private final @Nullable Stamps stamps;
+    private final FrontierGate gate;
     private final InputRecord ahead;
 
-    Foresight(LaneInput input, Upgrades upgrades, @Nullable Stamps stamps) {
+    Foresight(LaneInput input, Upgrades upgrades, @Nullable Stamps stamps, FrontierGate gate) {
+        this.gate = gate;
         this.input = input;
         this.upgrades = upgrades;
         this.stamps = stamps;
@@ -29,10 +32,13 @@ final class Foresight {
         if (beforeMs == Long.MAX_VALUE || (stamps != null && !stamps.isSound(record.record(), beforeMs))) {
             return Long.MAX_VALUE;
         }
-        long atMs = Math.max(beforeMs, record.record().timestampMs());
+        // Only a lane that waits passes a frontier, whose own stamp does not count there.
+        long atMs = record.control() instanceof Control.Frontier
+                ? beforeMs
+                : Math.max(beforeMs, record.record().timestampMs());
         boolean mayRun = record.offset() < upgrades.announcements.nextOffset()
                 && upgrades.isLoadedThrough(atMs)
-                && input.mayRunAhead(record, beforeMs, atMs);
+                && input.mayRunAhead(record, beforeMs, atMs, gate.clears(record.offset(), atMs));
         return mayRun ? atMs : Long.MAX_VALUE;
     }
 }

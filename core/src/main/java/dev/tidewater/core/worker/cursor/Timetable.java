@@ -116,6 +116,14 @@ final class Timetable {
         return firstReleasedMs;
     }
 
+    /// Counts an event that has waited in the log, and has just been applied.
+    ///
+    /// @param isFirst whether it is the oldest of those that are being let go
+    void onCleared(boolean isFirst) {
+        awaitedRecords++;
+        firstReleasedMs = isFirst ? timeMs : firstReleasedMs;
+    }
+
     private boolean isCrowded(long dueMs) {
         return headItems >= CROWD_ITEMS && dueMs == headMs;
     }

@@ -286,6 +286,9 @@ public final class LaneWorker implements AutoCloseable {
     public long awaitedMs() {
         long awaitedMs = Math.min(tenures.awaitedMs(), askedMs);
         for (Cursor cursor : cursors.all()) {
+            if (!cursor.sending().isEmpty()) {
+                awaitedMs = Math.min(awaitedMs, cursor.gatedMs());
+            }
             if (!cursor.sending().isEmpty()
                     && !cursor.isDeferring()
                     && !cursor.hasStopped()

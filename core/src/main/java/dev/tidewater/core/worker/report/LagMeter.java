@@ -72,8 +72,8 @@ final class LagMeter {
             return own(hasTime && !cursor.isAtEnd() ? behindMs : lane.bridgeLagMs());
         }
         long unreadMs = hasTime ? Math.min(cursor.behindMs(), oldMs) : 0;
-        // The records that it has read and not applied lie among its timers.
-        long dueMs = cursor.nextDueMs();
+        // The records that it has read and not applied lie among its timers, or at its gate.
+        long dueMs = cursor.awaitedMs();
         long wholeMs = Math.max(unreadMs, sinceMs(cursor, dueMs, presentMs));
         // Like a source, an exchange is given time to work off a crowd of one millisecond, such as a closing.
         boolean isInCrowd = isExchange

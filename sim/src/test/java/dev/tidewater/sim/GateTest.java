@@ -1,0 +1,109 @@
+package dev.tidewater.sim;
+
+import static dev.tidewater.sim.world.Scheduler.SECOND;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidewater.api.Partitioning;
+import dev.tidewater.core.ledger.Checkpoint;
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.SourceOrder;
+import dev.tidewater.sim.invariant.Ledgers;
+import dev.tidewater.sim.log.SimPartition;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/// Well-placed events of a source that takes any partitioner wait in the log, and not in agendas.
+class GateTest {
+    private static int atHome(int home, int round) {
+        return home;
+    }
+
+    private static Ledgers ledgersOf(TimedRun run) {
+        return new Ledgers(run.world.layout(), run.world.brokers(), run.world.scheduler());
+    }
+
+    /// For each lane, the time of the last event that had gone to an agenda by its checkpoint.
+    private static List<Long> keptThroughMs(Ledgers ledgers, long checkpointsFromMs) {
+        List<Checkpoint> current = IntStream.range(0, TimedRun.LANES)
+                .mapToObj(lane -> ledgers.of(new LaneId(0, lane)).status(0).current())
+                .toList();
+        assertThat(current).allMatch(checkpoint -> checkpoint.timeMs() >= checkpointsFromMs);
+        return current.stream()
+                .map(checkpoint -> requireNonNull(checkpoint.order()))
+                .map(SourceOrder::keptThroughMs)
+                .toList();
+    }
+
+    @Test
+    void theBacklogOfAnOutageNeverBecomesState() {
+        try (TimedRun run = new TimedRun(Partitioning.ANY)) {
+            Ledgers ledgers = ledgersOf(run);
+            run.send(3, GateTest::atHome);
+            long outageMs = run.world.scheduler().wallMs();
+            run.sendWithNoWorkers(300, GateTest::atHome);
+            run.world.scheduler().runFor(60 * SECOND);
+
+            run.assertAll();
+            assertThat(keptThroughMs(ledgers, outageMs + 299_000)).allMatch(timeMs -> timeMs < outageMs);
+        }
+    }
+
+    @Test
+    void eventsWaitInTheLogAgainAfterMisplacedOnes() {
+        try (TimedRun run = new TimedRun(Partitioning.ANY)) {
+            Ledgers ledgers = ledgersOf(run);
+            run.send(3, GateTest::atHome);
+            long strayMs = run.world.scheduler().wallMs();
+            run.send(3, (home, _) -> (home + 1) % TimedRun.LANES);
+            run.send(10, GateTest::atHome);
+            run.world.scheduler().runFor(60 * SECOND);
+
+            run.assertAll();
+            assertThat(keptThroughMs(ledgers, strayMs + 12_000))
+                    .allMatch(timeMs -> timeMs >= strayMs && timeMs < strayMs + 4_000);
+        }
+    }
+
+    @Test
+    void aMisplacedRecordInABacklogCountsAtItsOwnTime() {
+        try (TimedRun run = new TimedRun(Partitioning.ANY)) {
+            run.send(3, GateTest::atHome);
+            run.sendWithNoWorkers(40, (home, round) -> round == 20 ? (home + 1) % TimedRun.LANES : home);
+
+            run.assertAll();
+        }
+    }
+
+    @Test
+    void anOlderJobGetsItsGateWithTheNewRules() {
+        try (TimedRun run = new TimedRun(Formats.SIXTH)) {
+            Ledgers ledgers = ledgersOf(run);
+            long rulesMs = run.awaitNewRules();
+            run.send((int) (rulesMs - run.world.scheduler().wallMs()) / 1_000 + 15, GateTest::atHome);
+            long outageMs = run.world.scheduler().wallMs();
+            run.sendWithNoWorkers(20, GateTest::atHome);
+            run.world.scheduler().runFor(60 * SECOND);
+
+            run.assertAll();
+            assertThat(keptThroughMs(ledgers, outageMs + 19_000))
+                    .allMatch(timeMs -> timeMs > rulesMs && timeMs < outageMs);
+        }
+    }
+
+    @Test
+    void eventsThatWaitInTheLogCountAsLag() {
+        try (TimedRun run = new TimedRun(Partitioning.ANY)) {
+            run.send(5, GateTest::atHome);
+            SimPartition held = run.world.input(new LaneId(0, 0));
+            held.holdAt(held.end());
+            run.send(10, GateTest::atHome);
+
+            assertThat(run.cluster.leader().latency().getLast().lagMs()).isGreaterThan(5_000);
+            assertThat(run.cluster.leader().status().problems())
+                    .anyMatch(problem -> problem.startsWith("in has waited"));
+        }
+    }
+}
