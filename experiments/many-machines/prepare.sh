@@ -1,6 +1,7 @@
 # shellcheck shell=bash disable=SC2154
 # Starts the servers, creates the job and gives it its state, for host.sh.
 
+is_seeded() { [ "$FILL" = seed ]; }
 serve_clock() { end clock && launch clock python3 -B "$here/clock.py" serve "$1"; }
 
 # Prints the brokers of each of its partitions.
@@ -38,7 +39,7 @@ prepare_workers() {
     local index
     retry flag created
     for index in $(own_workers); do node worker "$(worker "$index")" --set "machine=$HOST"; done
-    if is_spread; then
+    if is_seeded; then
         retry seed "$1"
         say "Seeded after $SECONDS s."
         [ "$1" != 0 ] || raise seeded
@@ -52,16 +53,16 @@ prepare_coordinator() {
     if directs; then
         (create) >>"$LOGS/create.log" 2>&1 || fail "The job was not created: $(tail -n 4 "$LOGS/create.log")"
         say "Created after $SECONDS s."
-        if is_spread; then retry flag seeded && say "All are seeded after $SECONDS s."; fi
+        if is_seeded; then retry flag seeded && say "All are seeded after $SECONDS s."; fi
     else
         retry status_has .running
     fi
     node coordinator "coordinator-$1" --set "java-options=-Xms$COORDINATOR_MEMORY -XX:+AlwaysPreTouch"
     directs || return 0
-    retry status_has ".running and (.workers | length) == $workers"
-    say "Running after $SECONDS s."
+    retry status_has .running
+    say "Running after $SECONDS s, with $(call GET status | jq '.workers | length') of $workers workers."
     raise running
-    is_spread || await_loads prefilled
+    is_seeded || await_loads prefilled
     await_standbys
     raise ready
 }
@@ -71,12 +72,14 @@ await_loads() {
     for host in "${clients[@]}"; do retry flag "$1-$host"; done
 }
 
+# The last quarter become warm while the floor's load starts, which takes half a minute.
 await_standbys() {
     local last=$((SECONDS + STANDBY_PATIENCE)) now
-    while now=$(call GET status | jq -c '{binsWithoutStandby, movesPending,
-        copiedGb: ([.workers[].account.store | .RECOVERY.bytes, .COPY.bytes] | add // 0 | . / 1e9 | floor)}'); do
+    while :; do
+        now=$(call GET status | jq -c '{bins, binsWithoutStandby,
+        copiedGb: ([.workers[].account.store | .RECOVERY.bytes, .COPY.bytes] | add // 0 | . / 1e9 | floor)}')
         say "$now"
-        [[ $now != *'Standby":0,"movesPending":0,'* ]] && ((SECONDS < last)) || break
+        jq -e '4 * .binsWithoutStandby <= .bins' <<<"$now" | grep -qx true || ((SECONDS >= last)) && break
         sleep 4
     done
     echo "$now" | jq -c ". + {seconds: $SECONDS}" >"$LOGS/prepared.json"
@@ -85,7 +88,7 @@ await_standbys() {
 prepare_load() {
     retry flag created
     [ "$HOST" != "${clients[0]}" ] || python clock link "$timekeeper" >"$DIR/link.json"
-    if is_spread; then return; fi
+    if is_seeded; then return; fi
     retry flag running
     load $((PATIENCE - SECONDS)) --prefill --duration 0s --patience 3m || fail "The prefill failed: $(tail -n 2 "$LOGS/load.log")"
     raise "prefilled-$HOST"

@@ -126,9 +126,9 @@ def print_faults(run):
 def print_state(run):
     print("\n## State, and who fetches what\n")
     if prepared := run.leader.get("prepared"):
-        print(f"Preparing took {prepared['seconds']} s. By then, workers had copied {prepared['copiedGb']:,} GB, and {prepared['binsWithoutStandby']:,} bins lacked a standby.")
+        print(f"Preparing took {prepared['seconds']} s. By then, workers had copied {prepared['copiedGb']:,} GB. The state came from `{run.about['fill']}`.")
     if not run.about["counts"]["store"]:
-        print("The state was seeded. The store is a stand-in for S3 on the workers' machines, with one copy, no login and no syncing.")
+        print("The store is a stand-in for S3 on the workers' machines, with one copy, no login and no syncing.")
     pairs = [sum(map(len, run.leader.get(name) or [])) or None for name in ("owners", "last_owners")]
     print(f"(Worker, lane) pairs in which the worker owned bins, at the start; at the end: {cell(pairs)}. Those fetched are estimated from bytes.")
 

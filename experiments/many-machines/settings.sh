@@ -39,6 +39,8 @@ default RATE $((5000 * workers))
 default VEHICLES $((10000 * workers))
 default STATE $((90 * workers))m
 default SEED 1
+# `seed` writes the state as checkpoints, at any size. `prefill` sends it as events, and leaves `verify` half the work.
+default FILL prefill
 
 # A machine's workers share half of its memory, which leaves room for a checker.
 sharing=$(((workers + ${#machines[@]} - 1) / ${#machines[@]}))
@@ -54,7 +56,7 @@ default CLUSTER_COPY_RATE $((${#stores[@]} || workers < 80 ? 8 : workers / 10))g
 default SCRIPT "steady:30 drain:60 return:40 pause:20 kill:20 slow-worker:30 slow-broker:30 rush:90 loss:40"
 default WARM_UP 30
 # The seconds from the end of `prepare`, or from the call of a later `measure`, until the floor's load begins.
-default LEAD $((5 + 5 * sharing))
+default LEAD $((5 + 5 * sharing + ${#brokers[@]} / 6))
 # After so many seconds, `prepare` and `verify` give up.
 default PATIENCE 540
 # The load begins so many seconds after the job runs, even if some bins still lack a standby.
@@ -68,6 +70,7 @@ default SET_CLOCKS 0
 export JAVA_HOME
 for build in "$BUILD" "$LOAD_BUILD"; do [ -x "$KIT/$build/bin/tidewater" ] || fail "$KIT has no build named $build."; done
 [[ $PROFILE =~ ^(tuned|defaults|bridge)$ ]] || fail "PROFILE is tuned, defaults or bridge."
+[[ $FILL =~ ^(seed|prefill)$ ]] || fail "FILL is seed or prefill."
 ((${#clients[@]} <= LANES)) || fail "Each machine of the load needs a lane, and there are $LANES."
 
 export TIDEWATER_TOKEN=0123456789abcdef0123456789abcdef

@@ -19,7 +19,7 @@ start_store() {
     acknowledge_stores_at_once
     serves_store || return 0
     is_spread || { start_garage && return; }
-    launch store "$JAVA_HOME/bin/java" -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -Xmn16m -Xmx256m -XX:MaxDirectMemorySize=2g \
+    launch store nice "$JAVA_HOME/bin/java" -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -Xmn16m -Xmx256m -XX:MaxDirectMemorySize=2g \
         "$here/../dense/SpreadStore.java" "$DIR/store" 5334 "$LANES" "$HOST" "$keeper" "${machines[@]}"
 }
 
@@ -28,7 +28,7 @@ flag() {
     curl -sf -m 10 -o /dev/null --aws-sigv4 aws:amz:us-east-1:s3 -H "x-amz-content-sha256: UNSIGNED-PAYLOAD" \
         -K <(echo "user = $AWS_ACCESS_KEY_ID:$AWS_SECRET_ACCESS_KEY") "${@:2}" "http://$keeper:5334/tidewater/flags/$1"
 }
-raise() { retry flag "$1" -X PUT --data ""; }
+raise() { flag "$1" -X PUT --data "" --retry 30 --retry-delay 1 --retry-all-errors; }
 
 garage() { "$KIT/garage" -c "$DIR/garage.toml" "$@"; }
 members() { curl -s -H "Authorization: Bearer $TIDEWATER_TOKEN" "http://${stores[0]}:3903/v2/GetClusterStatus" | jq -r '.nodes[].id'; }

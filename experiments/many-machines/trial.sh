@@ -3,7 +3,8 @@
 
 # How long after the end of its sending a load may wait for scores.
 LAST_SCORES_S=40
-STATUS_INTERVAL_S=2
+# A status of hundreds of workers is work for the leader.
+STATUS_INTERVAL_S=$((workers > 100 ? 5 : 2))
 
 # A heap that grows would stall on fresh pages, and that would look like the job's latency.
 # load SECONDS OPTION...   gives up after so long.
@@ -77,11 +78,11 @@ describe() {
     if index=$(place "${clients[@]}"); then nodes+=("load-$index"); fi
     for index in $(own_workers); do nodes+=("$(worker "$index")"); done
     printf '%s\n' "floor $FLOOR_FROM $FLOOR_TO" "${phases[@]}" | jq -Rn --arg host "$HOST" --arg nodes "${nodes[*]}" \
-        --arg build "$BUILD ($(cat "$KIT/$BUILD/commit"))" --arg profile "$PROFILE" --arg state "$STATE" --arg settings "$SETTINGS $LOAD_OPTIONS" \
+        --arg build "$BUILD ($(cat "$KIT/$BUILD/commit"))" --arg profile "$PROFILE" --arg state "$STATE" --arg fill "$FILL" --arg settings "$SETTINGS $LOAD_OPTIONS" \
         --argjson run "{\"zero\":$zero,\"rate\":$RATE,\"vehicles\":$VEHICLES,\"lanes\":$LANES,\"bins\":$BINS,\"seed\":$SEED,
             \"clocks_set\":$SET_CLOCKS,\"checkers\":${#checkers[@]},\"counts\":{\"broker\":${#brokers[@]},\"worker\":$workers,
             \"coordinator\":${#coordinators[@]},\"store\":${#stores[@]},\"load\":${#clients[@]}}}" \
-        '{$host, nodes: ($nodes | split(" ")), run: ($run + {$build, $profile, $state, $settings,
+        '{$host, nodes: ($nodes | split(" ")), run: ($run + {$build, $profile, $state, $fill, $settings,
             phases: [inputs | split(" ") | {name: .[0], from: (.[1] | tonumber), to: (.[2] | tonumber), events: .[3:]}]})}'
 }
 
@@ -112,15 +113,16 @@ measure() {
     observe
     play
     wait $loading && answered=yes
-    if among "${clients[@]}"; then flag "sent-$zero-$HOST" -X PUT --data "" --retry 3; fi
+    if among "${clients[@]}"; then raise "sent-$zero-$HOST"; fi
     if keeps_time; then
         (PATIENCE=$((SECONDS + $(until_second $((END + LAST_SCORES_S + 5))))) && await_loads "sent-$zero")
-        flag "sent-$zero" -X PUT --data "" --retry 3
+        raise "sent-$zero"
     fi
     wait
     digest || fail "The digest failed."
     [ -v answered ] || fail "The load failed: $(tail -qn 1 "$LOGS/run.txt" "$LOGS/load.log")"
     if among "${clients[@]}"; then tail -n 1 "$LOGS/run.txt"; fi
+    if directs; then call GET status | jq -c '{running, binsWithoutStandby, movesPending, handoffs, problems: .problems[:3]}'; fi
 }
 
 # A lane is checked on one of its workers' machines. The job runs on, so that its last windows close.
@@ -136,13 +138,26 @@ check() {
     echo $? >"$LOGS/verify-code.txt"
 }
 
+await_checkers() {
+    local host
+    for host in "${checkers[@]}"; do
+        until flag "checked-$zero-$host"; do
+            ((SECONDS < PATIENCE + LAST_SCORES_S + 60)) || fail "The check on $host has not ended."
+            sleep 1
+        done
+    done
+    say "All ${#checkers[@]} shards of the check have ended. The report has their verdicts."
+}
+
 verify() {
     zero=$(jq -e .run.zero "$LOGS/about.json") || fail "Nothing has been measured."
+    if directs; then await_checkers; fi
     among "${checkers[@]}" || return 0
-    trap keep_logs EXIT
     until flag "sent-$zero" || ((SECONDS > LAST_SCORES_S + 30)); do sleep 1; done
     check
     digest
+    keep_logs
+    raise "checked-$zero-$HOST"
     [ "$(cat "$LOGS/verify-code.txt")" = 0 ] || fail "Not verified: $(tail -n 1 "$LOGS/verify.txt")"
 }
 
