@@ -105,7 +105,8 @@ row. *Correctness* marks a choice that was made for right results and not for sp
 | [Rough weather on one machine](rough-weather.md) | The case W1, with a floor that goes through the same spells | It measures. Scores take twice the floor, and typical alerts seven times. |
 | [Where windows' sinks belong](windows-sinks.md) | On their lane's trio, and not with the exchanges | On links of 500 Mbit/s, windows' p99 fell from 1,410 to 590 ms. The scores' p99 stayed as it was. |
 | [Four small cures](small-cures.md) | No ration for `TimersDue`, relearning a slow broker's trip, and no leader for a broker that was just slow | Beside a slow broker, windows waited up to 3.8 s and not 12. The fleets' windows had a p99 of 422 ms against 930. |
-| [One tool for large runs](one-tool-for-large-runs.md) | Roles by how late machines wake, racks for distant brokers, one clock, and a check that stops nothing | The last large run had a slow trio, late loads and 22 unchecked lanes. The tool has only been rehearsed on one machine. |
+| [One tool for large runs](one-tool-for-large-runs.md) | Roles by how late machines wake, racks for distant brokers, one clock, and a check that stops nothing | The last large run had a slow trio, late loads and 22 unchecked lanes. |
+| [Terabytes on many machines](terabytes-on-many-machines.md) | A stand-in for the store on the workers' machines, and one command for a whole run | Twelve workers with 35 GB were ready in under two minutes, and checked in five to six. Demotions multiplied a drain's copying. |
 | [Takeovers from S3 on one core](takeovers-at-scale.md) | Reads without the SDK's `getObject`. Three other changes were taken out. | A read takes 0.5 ms of CPU against 1.1 to 1.3. Only standbys met 3 s. |
 | [From 10 to 400 machines](scaling.md) | Paced bursts, and few readers for each lane of an exchange | Four readers, with twice the lanes, took p99 at 50 workers from 307 to 80 ms. Its `Scout` was [removed](backlogs.md). |
 | [Fifty workers, and 400 again](fifty-workers.md) | Fewer ticks, small indexes for Kafka's segments, pacing by mean round trips, and a new checkpoint before a move | Ticks fell from 283 a second in a lane to 17-42, and a drain's peak traffic from 18 times steady to 6. 400 workers still missed: 119 ms against a floor of 50. |
