@@ -4,7 +4,7 @@
 
 ## Where the time went
 
-`sim.TenthDrained WORKERS EVENTS_PER_SECOND` drains every tenth worker of a simulated cluster in the fleet's shape, and prints what the steps wait for. It checks no output.
+A simulated cluster in the fleet's shape drained every tenth worker, and printed what the steps waited for. `sim.large.ScriptedRun` has since replaced that tool.
 
 | Suspect | Evidence | Verdict |
 |---|---|---|

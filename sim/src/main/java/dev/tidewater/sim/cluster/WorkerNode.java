@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /// A worker process: a few writers over one disk.
 public final class WorkerNode implements Node {
@@ -21,7 +22,7 @@ public final class WorkerNode implements Node {
     private final Drive drive;
     private final List<WriterThread> threads = new ArrayList<>();
     private Layout layout;
-    private boolean isRoomy;
+    private @Nullable String rack;
     private boolean leaving;
     private boolean isRestarting;
 
@@ -39,14 +40,19 @@ public final class WorkerNode implements Node {
 
     /// Two racks of unequal size, so that standbys have to be moved as workers come and go.
     Site site() {
-        return new Site(isRoomy ? machine.name() : "rack " + cluster.workers().indexOf(this) % 3 / 2, machine.name());
+        return new Site(rack != null ? rack : "rack " + cluster.workers().indexOf(this) % 3 / 2, machine.name());
+    }
+
+    /// Starts it again in a rack, which is unknown if its name is empty.
+    public void restartIn(String newRack) {
+        kill();
+        rack = newRack;
+        start();
     }
 
     /// Starts it again in a rack of its own, and with a core to spare for its standbys.
     public void restartRoomy() {
-        kill();
-        isRoomy = true;
-        start();
+        restartIn(machine.name());
         threads.forEach(WriterThread::giveSpareCore);
     }
 

@@ -42,6 +42,7 @@ public final class Brokers {
     private final Map<String, Integer> staleCounts = new HashMap<>();
 
     private final Map<String, Integer> counts = new HashMap<>();
+    private final Map<String, Long> fetchedBytes = new HashMap<>();
     private @Nullable Trios trios;
     private ScanWatcher scans = (_, _, _) -> {};
     private double staleShare;
@@ -106,6 +107,15 @@ public final class Brokers {
         } else {
             trios.queue(partition.name(), bytes, served);
         }
+    }
+
+    /// What all readers together have fetched of a topic.
+    public long fetchedBytes(String topic) {
+        return fetchedBytes.getOrDefault(topic, 0L);
+    }
+
+    void countFetched(Partition partition, long bytes) {
+        fetchedBytes.merge(partition.topic(), bytes, Long::sum);
     }
 
     public void watchScans(ScanWatcher watcher) {

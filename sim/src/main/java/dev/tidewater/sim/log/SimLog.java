@@ -200,6 +200,7 @@ public final class SimLog implements Log {
         if (isolation == Isolation.REPLICATED) {
             brokers.scans().onFetched(producerId, partition.name(), bytes);
         }
+        brokers.countFetched(partition.name(), bytes);
         brokers.queue(partition, bytes, () -> reply(partition, retry, answer));
     }
 
