@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /// A cluster is written as one letter for each broker, which is its rack.
@@ -23,14 +24,21 @@ class PlacementTest {
 
     @Test
     void aLaneAndAllItsSinksHaveOneTrioAndLaterStagesAnother() {
-        place("aaabbbccc");
+        place("abc".repeat(6));
         assertThat(of("scores")).isEqualTo(of("in"));
         assertThat(of("ledger").subList(1, 1 + LANES)).isEqualTo(of("in"));
         assertThat(of("alerts")).isEqualTo(of("exchange.again"));
-        assertThat(of("in").stream().map(Set::copyOf).distinct()).hasSize(2);
-        assertThat(brokersOf("in")).hasSize(6).doesNotContainAnyElementsOf(brokersOf("alerts"));
+        assertThat(of("in").stream().map(Set::copyOf).distinct()).hasSize(5);
+        assertThat(brokersOf("in")).hasSize(15).doesNotContainAnyElementsOf(brokersOf("alerts"));
         assertThat(brokersOf("alerts")).hasSize(3);
         assertThat(of("windows")).isEqualTo(of("in"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 6", "5, 15", "20, 51"})
+    void atMostASixthOfTheBrokersHoldNoInput(int trios, int withInput) {
+        place("abc".repeat(trios));
+        assertThat(brokersOf("in")).hasSize(withInput);
     }
 
     @Test
@@ -40,13 +48,19 @@ class PlacementTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"aaa", "aaaa", "aaaaa", "abcabc", "aaaaaaa", "abcabcabc", "abcdabcdabcd"})
+    @ValueSource(strings = {"aaa", "aaaa", "aaaaa", "abcabc", "abcabcabc", "abcdabcdabcd"})
     void theLanesBrokersHoldAndLeadEqualShares(String racks) {
         place(racks);
         assertThat(shares(of("in").stream().flatMap(List::stream))).hasSize(1);
         assertThat(shares(of("in").stream().map(List::getFirst)))
                 .containsExactly((long) LANES / brokersOf("in").size());
         assertThat(orders.values().stream().flatMap(List::stream).distinct()).hasSize(racks.length());
+    }
+
+    @Test
+    void brokersThatDoNotDivideTheLanesLeadNearlyEqualShares() {
+        place("aaaaaaa");
+        assertThat(shares(of("in").stream().map(List::getFirst))).isSubsetOf(25L, 26L);
     }
 
     @ParameterizedTest
