@@ -2,6 +2,7 @@ package dev.tidewater.core.plan;
 
 import dev.tidewater.core.plan.BinLoad.Freedom;
 import dev.tidewater.core.plan.Planner.Result;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
@@ -11,6 +12,7 @@ final class Arrangement {
     /// What reading one more lane is worth, in fair shares.
     private static final double NEW_LANE = 0.15;
 
+    final List<Host> hosts;
     final List<BinLoad> bins;
     final Disks disks;
     final Scales scales;
@@ -18,7 +20,6 @@ final class Arrangement {
     /// The hosts that may be given bins.
     final int[] takers;
 
-    private final List<Host> hosts;
     private final int[] hostOf;
     /// What each host's bins take of a usual writer's time.
     private final double[] cpu;
@@ -60,6 +61,22 @@ final class Arrangement {
     double busyWith(int bin, int to) {
         Host host = hosts.get(to);
         return host.overloaded() ? 1 : (cpu[to] + bins.get(bin).cpu()) / host.speed();
+    }
+
+    /// The share of a taker's time that a fair share of the bins takes.
+    double fairBusy() {
+        return Arrays.stream(cpu).sum()
+                / Arrays.stream(takers)
+                        .mapToDouble(host -> hosts.get(host).speed())
+                        .sum();
+    }
+
+    /// The takers that have bins of a lane.
+    List<Integer> owners(int lane) {
+        return Arrays.stream(takers)
+                .filter(host -> readers.reads(host, lane))
+                .boxed()
+                .toList();
     }
 
     void move(int bin, int to) {

@@ -17,6 +17,15 @@ final class Evacuation {
     /// The share of its time that its own bins may then take. It needs as much again for those that it stands by for.
     private static final double MOST_STANDBY_BUSY = 0.4;
 
+    /// A busier host that has bins of a wide lane may go this far, to spare others that lane. The controller leaves
+    /// such a host alone.
+    private static final double MOST_READER_LEVEL = 1.25;
+
+    private static final double MOST_READER_BUSY = 0.6;
+
+    /// What reading one more wide lane is worth, in fair shares.
+    private static final double NEW_WIDE_LANE = 0.7;
+
     private interface Room {
         boolean exists(int bin, int host);
     }
@@ -65,7 +74,7 @@ final class Evacuation {
         }
         List<Integer> copied = new ArrayList<>();
         for (int bin : rest) {
-            if (!toStandby(bin, this::staysAtEase)) {
+            if (!toStandby(bin, readers.areWide() ? this::hasRoom : this::staysAtEase)) {
                 copied.add(bin);
             }
         }
@@ -95,20 +104,38 @@ final class Evacuation {
     private void inRuns(List<Integer> evacuees) {
         int to = -1;
         double fullAt = 1;
+        boolean hadRoom = false;
         for (int bin : evacuees) {
             int lane = readers.laneOf(bin);
-            if (to < 0 || scales.blend(to) >= fullAt || !readers.reads(to, lane) || !draft.fits(bin, to)) {
-                to = draft.ranked(
-                                host -> draft.fits(bin, host)
-                                        ? Arrangement.rank(scales.blend(host), readers.reads(host, lane))
-                                        : Double.MAX_VALUE,
-                                1)[0];
+            if (to < 0
+                    || scales.blend(to) >= fullAt
+                    || !readers.reads(to, lane)
+                    || !draft.fits(bin, to)
+                    || (hadRoom && readers.areWide() && !hasRoom(bin, to))) {
+                to = draft.ranked(host -> draft.fits(bin, host) ? rank(bin, host) : Double.MAX_VALUE, 1)[0];
                 fullAt = Math.max(1, scales.blend(to) + LEAST_RUN);
+                hadRoom = hasRoom(bin, to);
             }
             if (draft.fits(bin, to)) {
                 draft.move(bin, to);
             }
         }
+    }
+
+    /// Lower is better. Where lanes are wide, a lane's readers are filled before a host with its share joins them.
+    private double rank(int bin, int host) {
+        int lane = readers.laneOf(bin);
+        if (!readers.areWide()) {
+            return Arrangement.rank(scales.blend(host), readers.reads(host, lane));
+        }
+        boolean reads = readers.reads(host, lane) || readers.follows(host, lane);
+        return scales.blend(host) + (!hasRoom(bin, host) ? 2 : reads ? 0 : NEW_WIDE_LANE);
+    }
+
+    private boolean hasRoom(int bin, int host) {
+        return staysEven(bin, host)
+                || staysAtEase(bin, host)
+                || (scales.peakWith(bin, host) <= MOST_READER_LEVEL && draft.busyWith(bin, host) <= MOST_READER_BUSY);
     }
 
     private IntStream evacuees() {

@@ -112,6 +112,19 @@ final class Scales {
         return levels[dimension][host];
     }
 
+    /// The level that some hosts would all have if they shared their bins evenly.
+    double meanLevel(int dimension, List<Integer> hosts) {
+        return hosts.stream()
+                        .mapToDouble(host -> levels[dimension][host] * speeds[host])
+                        .sum()
+                / size(hosts);
+    }
+
+    /// How many fair shares some hosts are to have together.
+    double size(List<Integer> hosts) {
+        return hosts.stream().mapToDouble(host -> speeds[host]).sum();
+    }
+
     double peak(int host) {
         return Math.max(levels[CPU][host], levels[BYTES][host]);
     }

@@ -20,6 +20,8 @@ import java.util.function.IntUnaryOperator;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlannerTest {
     private List<Host> hosts;
@@ -148,8 +150,10 @@ class PlannerTest {
     }
 
     @Test
-    void busyStandbysTakeOnlyTheirFairShare() {
-        assertThat(copyBytes(drainOneOfForty(0.0015, 3))).isBetween(180L << 20, 190L << 20);
+    void busyStandbysTakeAQuarterMoreThanTheirShareOnlyWhileThatLeavesThemTime() {
+        drainOneOfForty(0.0015, 3);
+        assertThat(Arrays.stream(sums(BinLoad::cpu)).max().orElseThrow()).isBetween(0.55, 0.61);
+        assertThat(copyBytes(drainOneOfForty(0.002, 3))).isBetween(180L << 20, 190L << 20);
     }
 
     @Test
@@ -199,7 +203,7 @@ class PlannerTest {
     @Test
     void fullSizeClusterIsEvenedOutWithFewWritersALane() {
         Random random = new Random(1);
-        cluster(1_000, 900, 128, 131_072, _ -> uneven(random) / 1e3, _ -> (long) (uneven(random) * 3e7));
+        cluster(1_000, 900, 128, 131_072, _ -> uneven(random) / 400, _ -> (long) (uneven(random) * 3e7));
         List<Step> steps = rebalance();
 
         assertThat(peakOverMean(BinLoad::cpu)).isLessThan(1.12); // The tolerance, and what idle bins count as.
@@ -212,21 +216,67 @@ class PlannerTest {
         assertThat(rebalance()).isEmpty();
     }
 
-    @Test
-    void drainingATenthAndGivingItBackLeavesEachHostFewLanes() {
-        Random random = new Random(1);
-        cluster(400, 400, 128, 32_768, _ -> uneven(random) / 1e3, _ -> (long) (uneven(random) * 1e6));
-        for (int host = 2; host < 400; host += 10) {
+    /// With no standbys, so that all is copied. Four hosts share a lane, as in `experiments/many-machines`.
+    @ParameterizedTest
+    @CsvSource({"48, 0.2, 1.25, 1.05", "400, 0.2, 1.25, 1.05", "48, 0.5, 1.12, 1.5", "400, 0.5, 1.12, 1.5"})
+    void drainingATenthAndGivingItBackLeavesEachHostFewLanes(int count, double busy, double mostLevel, double lanes) {
+        unevenFleet(count, busy, new Random(1));
+        double[] before = sums(BinLoad::cpu);
+        for (int host = 2; host < count; host += 10) {
             drain(host);
         }
-
-        assertThat(lanesPerHost().getMax()).isLessThanOrEqualTo(5);
+        assertThat(lanesPerHost().getAverage()).isLessThan(lanes + 0.1);
+        double[] after = sums(BinLoad::cpu);
+        assertThat(IntStream.range(0, count).filter(host -> after[host] > before[host] + 1e-9))
+                .allSatisfy(taker -> assertThat(after[taker]).isLessThan(Math.max(0.4, 1.25 * busy)));
 
         hosts.replaceAll(host -> new Host(host.slot(), 1, true, Host.UNKNOWN_DISK));
         rebalance();
+        assertThat(peakOverMean(BinLoad::cpu)).isLessThan(mostLevel);
+        assertThat(lanesPerHost().getAverage()).isLessThan(lanes);
+        assertThat(rebalance()).isEmpty();
+    }
+
+    @Test
+    void aNewHostJoinsOneWideLaneAndAnEvenClusterIsLeftAlone() {
+        cluster(48, 48, 12, 15_696, _ -> 0.0005, _ -> 1L << 20);
+        assertThat(rebalance()).isEmpty();
+        hosts.add(new Host(new Slot("w48", 0), 1, true, Host.UNKNOWN_DISK));
+        assertThat(rebalance()).allMatch(step -> step.to().worker().equals("w48"));
+        assertThat(lanesPerHost().getMax()).isOne();
+        assertThat(sums(_ -> 1)[48]).isBetween(250.0, 270.0);
+    }
+
+    @Test
+    void aHotLaneGetsMoreOwnersAndLosesThemWhenItCools() {
+        cluster(48, 48, 12, 15_696, bin -> bin < 1_308 ? 0.0015 : 0.0005, _ -> 1L << 10);
+        rebalance();
+        assertThat(peakOverMean(BinLoad::cpu)).isLessThan(1.26);
+        assertThat(lanesPerHost().getSum()).isBetween(52L, 64L);
+
+        bins.replaceAll(bin ->
+                new BinLoad(bin.lane(), bin.bin(), bin.host(), 0.0005, bin.bytes(), bin.freedom(), bin.standbys()));
+        rebalance();
+        assertThat(peakOverMean(BinLoad::cpu)).isLessThan(1.26);
+        assertThat(lanesPerHost().getSum()).isLessThanOrEqualTo(50);
+    }
+
+    @Test
+    void aRebalanceGathersBinsThatAreScatteredThoughEven() {
+        cluster(48, 48, 12, 15_696, _ -> 0.0005, _ -> 1L << 20);
+        bins.replaceAll(bin ->
+                bin.bin() % 327 < 30 ? on(bin, (bin.host() + 4 * (1 + bin.bin() % 3)) % 48, Freedom.FREE) : bin);
+        assertThat(lanesPerHost().getAverage()).isEqualTo(4);
+        rebalance();
+        assertThat(lanesPerHost().getMax()).isOne();
         assertThat(peakOverMean(BinLoad::cpu)).isLessThan(1.12);
-        assertThat(lanesPerHost().getMax()).isLessThanOrEqualTo(7);
-        assertThat(lanesPerHost().getAverage()).isLessThan(2.3);
+    }
+
+    /// Each host has 327 bins, which take about so much of its time.
+    private void unevenFleet(int count, double busy, Random random) {
+        double meanOfUneven = Math.exp(0.5);
+        cluster(count, count, count / 4, 327 * count, _ -> busy * uneven(random) / meanOfUneven / 327, _ ->
+                (long) (uneven(random) * 1e6));
     }
 
     private IntSummaryStatistics lanesPerHost() {

@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// Brings a settled lane's followers in line: those that moves need stay, each bin gets its standbys, and all others
@@ -48,6 +49,9 @@ public final class Followers {
     private long evictedMs = Long.MIN_VALUE / 2;
     /// Since when each lane has had bins that lack a standby.
     private final Map<LaneId, Long> lackingSinceMs = new HashMap<>();
+
+    /// The one lane in which each demoted writer is given bins to follow.
+    private final Map<Member, LaneId> trialLanes = new HashMap<>();
 
     /// These two are worked out at most once in a sweep, since each takes a look at many writers.
     private final Map<LaneId, BinSet> safeBins = new HashMap<>();
@@ -77,6 +81,7 @@ public final class Followers {
     /// To be called once a second.
     public void reviewRoom() {
         room.review();
+        trialLanes.keySet().removeIf(member -> member.isDoomed() || !roster.isDemoted(member));
         roster.responsive().stream()
                 .filter(member -> member.heartbeat().followed().stream().anyMatch(lane -> lane.missingBytes() > 0))
                 .forEach(member -> budget.countFetching(member.slot()));
@@ -123,11 +128,14 @@ public final class Followers {
         BinSet reserved = returns.stream().map(Absences.Return::bins).reduce(awaited, BinSet::union);
         BinSet allLacking = lane.ledger().all().minus(owned);
         boolean isLacking = false;
+        LaneMates mates = new LaneMates(lane, room);
         for (Member owner : holders) {
             if (standbys > 0 && !owner.holding(lane.id()).newest().isEmpty()) {
                 BinSet lacking = BinSet.EMPTY;
                 for (Tier tier : candidates().tiers(owner, standbys)) {
-                    StandbyCount count = keep(lane, owner, tier, offers, unwanted);
+                    Predicate<Member> isNeedless =
+                            mates.needless(owner, tier).and(follower -> !absences.isReturning(follower));
+                    StandbyCount count = keep(lane, owner, tier, isNeedless, offers, unwanted);
                     BinSet wanted = count.lacking().minus(lacking);
                     lacking = lacking.union(wanted);
                     BinSet due = mayAdd ? worthLoading(lane, wanted.intersect(settled)) : BinSet.EMPTY;
@@ -135,15 +143,20 @@ public final class Followers {
                         isHeldBack |= placer.addReturned(lane, back.writer(), due.intersect(back.bins()), count);
                     }
                     if (!reserved.containsAll(due)) {
-                        isHeldBack |= placer.add(lane, owner, due.minus(reserved), count, tier, candidates(), moving);
+                        List<Member> chosen = placer.choose(lane, owner, tier, mates, candidates());
+                        isHeldBack |= placer.add(lane, owner, due.minus(reserved), count, tier, chosen, moving);
                     }
                 }
                 isLacking |= !lacking.isEmpty();
                 allLacking = allLacking.union(lacking);
-                if (mayAdd && !roster.demoted().isEmpty()) {
-                    addTrials(lane, owner);
-                }
             }
+        }
+        if (standbys > 0 && mayAdd && !roster.demoted().isEmpty()) {
+            holders.stream()
+                    .filter(holder -> !roster.isDemoted(holder)
+                            && !holder.holding(lane.id()).newest().isEmpty())
+                    .findFirst()
+                    .ifPresent(owner -> addTrials(lane, owner));
         }
         absences.onLacking(lane.id(), allLacking.union(lane.ledger().all().minus(settled)));
         if (!isLacking) {
@@ -158,7 +171,8 @@ public final class Followers {
         roster.responsive().stream()
                 .filter(member -> roster.isDemoted(member)
                         && !roster.isEmptying(member)
-                        && !member.holdings().containsKey(lane.id()))
+                        && (member.holdings().isEmpty() || member.holdings().containsKey(lane.id()))
+                        && trialLanes.computeIfAbsent(member, _ -> lane.id()).equals(lane.id()))
                 .forEach(member -> placer.addTrial(lane, owner, member));
     }
 
@@ -200,10 +214,15 @@ public final class Followers {
         return candidates;
     }
 
-    /// Takes the best standbys of an owner's bins out of `unwanted`. One that is nearer than it need be stays only
-    /// until a farther one is warm, and is not in the count that is returned.
+    /// Takes the best standbys of an owner's bins out of `unwanted`. One that is nearer than it need be, or reads the
+    /// lane needlessly, stays only until a better one is warm, and is not in the count that is returned.
     private StandbyCount keep(
-            Lane lane, Member owner, Tier tier, Map<Member, BinSet> offers, Map<Member, BinSet> unwanted) {
+            Lane lane,
+            Member owner,
+            Tier tier,
+            Predicate<Member> isNeedless,
+            Map<Member, BinSet> offers,
+            Map<Member, BinSet> unwanted) {
         BinSet bins = owner.holding(lane.id()).newest();
         StandbyCount far = new StandbyCount(bins, owner.worker(), tier.standbys());
         StandbyCount warm = new StandbyCount(bins, owner.worker(), tier.standbys());
@@ -212,14 +231,15 @@ public final class Followers {
                         .intersect(bins)
                         .isEmpty())
                 .sorted(Comparator.comparing((Member other) -> distance(owner, other))
-                        .reversed())
+                        .reversed()
+                        .thenComparing(isNeedless::test))
                 .toList();
         for (boolean onlyWarm : new boolean[] {true, false}) {
             for (Member follower : followers) {
                 BinSet offer = offers.getOrDefault(follower, BinSet.EMPTY);
                 offer = onlyWarm ? offer.intersect(follower.followed(lane.id()).warm()) : offer;
                 BinSet kept;
-                if (distance(owner, follower).compareTo(tier.least()) >= 0) {
+                if (distance(owner, follower).compareTo(tier.least()) >= 0 && !isNeedless.test(follower)) {
                     kept = far.add(offer, follower);
                     var _ = warm.add(onlyWarm ? kept : BinSet.EMPTY, follower);
                 } else {

@@ -26,12 +26,20 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /// Records evictions, and finds owners for the bins that have none. Both go into the ledger together, so that the
 /// new owners load while the old one is being fenced.
 public final class Placer {
     /// Among how many writers one writer's bins in a lane are spread. More would load faster, but all read the lane.
     private static final int SPREAD = 8;
+
+    /// Where lanes have many writers each, one more reads a lane only to take so much of its state, or such a part of a
+    /// writer's share.
+    private static final long NEWCOMER_BYTES = 64L << 20;
+
+    private static final int NEWCOMERS_PER_SHARE = 3;
+    private static final int MANY_WRITERS = 3;
 
     /// How many writers share an exchange's lane at first, unless a source's lanes have more. A closing sends it a
     /// record for every key before it, and its broker has to send them all to each of its readers.
@@ -265,7 +273,7 @@ public final class Placer {
         Map<Slot, Integer> ownedBySlot = roster.members().stream()
                 .filter(member -> !member.isDoomed())
                 .collect(Collectors.toMap(Member::slot, member -> member.ownedIn(stage.index()), Integer::sum));
-        List<Candidate> chosen = takers.stream()
+        Map<Boolean, List<Candidate>> byReading = takers.stream()
                 .map(taker -> {
                     int owned = ownedBySlot.getOrDefault(taker.slot(), 0);
                     boolean reads = taker.holdings().containsKey(lane.id());
@@ -277,6 +285,14 @@ public final class Placer {
                                     : owned + size / SPREAD + taker.holdings().size() * laneCost);
                 })
                 .sorted(Comparator.comparingInt(Candidate::rank))
+                .collect(Collectors.partitioningBy(
+                        candidate -> candidate.member().holdings().containsKey(lane.id())));
+        List<Candidate> chosen = Stream.concat(
+                        byReading.getOrDefault(true, List.of()).stream(),
+                        byReading.getOrDefault(false, List.of()).stream()
+                                .limit(evenOut ? SPREAD : mostNewcomers(lane, orphans)))
+                .sorted(Comparator.comparingInt(Candidate::rank)
+                        .thenComparing(candidate -> candidate.member().slot()))
                 .limit(firstTakers(stage, takers).size() < takers.size() ? EXCHANGE_READERS / 2 : SPREAD)
                 .toList();
         int[] counts = chosen.stream().mapToInt(Candidate::owned).toArray();
@@ -296,6 +312,19 @@ public final class Placer {
             Candidate candidate = chosen.get(i);
             rest = give(lane, rest, BinSet.of(rest.stream().limit(counts[i] - candidate.owned())), candidate.member());
         }
+    }
+
+    /// How many writers may begin to read a lane, to take these of its bins.
+    private long mostNewcomers(Lane lane, BinSet orphans) {
+        Stage stage = layout.stage(lane.id().stage());
+        long writers = roster.latest().size();
+        if (writers < (long) MANY_WRITERS * stage.lanes()) {
+            return SPREAD;
+        }
+        return Math.max(
+                Math.ceilDiv(loads.bytes(lane.id(), orphans), NEWCOMER_BYTES),
+                Math.ceilDiv(
+                        NEWCOMERS_PER_SHARE * writers * orphans.size(), (long) stage.lanes() * stage.binsPerLane()));
     }
 
     private static BinSet give(Lane lane, BinSet orphans, BinSet some, Member taker) {

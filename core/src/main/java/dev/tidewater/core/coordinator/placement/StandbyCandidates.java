@@ -74,7 +74,7 @@ final class StandbyCandidates {
                         .limit(mostPerRack));
     }
 
-    private static boolean isFar(Member owner, Member other, Site.Distance least) {
+    static boolean isFar(Member owner, Member other, Site.Distance least) {
         return distance(owner, other).compareTo(least) >= 0 && !other.worker().equals(owner.worker());
     }
 
