@@ -42,6 +42,8 @@ public final class LargeCluster implements AutoCloseable {
     private static final int KEYS_PER_BIN = 8;
     private static final long TICK_NS = 2 * MS;
 
+    /// Its size and load.
+    ///
     /// @param perSecond each worker's events
     /// @param busy the share of its time that they take, without those of its standbys
     public record Shape(int workers, int binsPerWorker, int perSecond, double busy) {

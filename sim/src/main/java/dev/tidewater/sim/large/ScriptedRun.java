@@ -64,7 +64,7 @@ public final class ScriptedRun {
     private void rush(int seconds) {
         for (int each = 0; each < seconds / RUSH_TURN_S; each++) {
             int turn = each;
-            scheduler.after(turn * RUSH_TURN_S * SECOND, () -> cluster.setLoads(lane -> lane % 6 == turn ? 400 : 100));
+            scheduler.after(SECOND * turn * RUSH_TURN_S, () -> cluster.setLoads(lane -> lane % 6 == turn ? 400 : 100));
         }
         scheduler.after(seconds * SECOND, () -> cluster.setLoads(_ -> 100));
     }
