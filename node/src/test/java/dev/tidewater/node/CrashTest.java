@@ -156,16 +156,16 @@ class CrashTest {
     }
 
     private static Process start(Class<?> main, String argument) throws IOException {
-        return new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "-Xmx32m",
-                        "-XX:+UseG1GC",
-                        "-XX:G1HeapRegionSize=4m",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        main.getName(),
-                        argument)
-                .redirectErrorStream(true)
-                .start();
+        ProcessBuilder command = new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx32m",
+                "-XX:+UseG1GC",
+                "-XX:G1HeapRegionSize=4m",
+                "-cp",
+                System.getProperty("java.class.path"),
+                main.getName(),
+                argument);
+        command.environment().clear(); // The JVM would print the options that it finds there.
+        return command.redirectErrorStream(true).start();
     }
 }

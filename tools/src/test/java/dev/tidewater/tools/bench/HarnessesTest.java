@@ -43,7 +43,9 @@ class HarnessesTest {
     void aQuarterOfThatIsNeverAllocatedUnderTheOptimisingCompiler(@TempDir Path dir) throws Exception {
         Properties counts = count(
                 dir,
-                Stream.concat(Stream.of("-Xbatch", "-XX:+UseCompactObjectHeaders"), CompilerAdvice.FLAGS.stream())
+                Stream.concat(
+                                Stream.of("-XX:TieredStopAtLevel=4", "-Xbatch", "-XX:+UseCompactObjectHeaders"),
+                                CompilerAdvice.FLAGS.stream())
                         .toList());
 
         assertThat(Double.parseDouble(counts.getProperty("bytes"))).isBetween(300.0, 780.0);
