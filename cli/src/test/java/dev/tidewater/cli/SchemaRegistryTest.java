@@ -32,6 +32,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericRecord;
@@ -169,7 +171,9 @@ class SchemaRegistryTest {
         awaitProblem("the registry has no such id. If it never will, `tidewater schemas give-up`");
         assertThat(read("schemas.rejects")).isEmpty();
         // The command gives up only the ids that the job has met by then.
-        awaitRejects(() -> attempt("schemas", "give-up"));
+        List<String> named = new ArrayList<>();
+        awaitRejects(() -> named.addAll(giveUpDenied()));
+        assertThat(named).containsExactlyInAnyOrder("900", "901", "902");
         assertThat(local.cluster().operator().schemas().view().givenUp()).containsExactlyInAnyOrder(900, 901, 902);
         awaitOutput();
 
@@ -186,6 +190,22 @@ class SchemaRegistryTest {
         awaitProblem("the registry now has schema 900");
         sendWithGarbage(HELD_BACK + 1);
         awaitRejects(() -> {});
+    }
+
+    /// Returns the ids that the command says it has given up.
+    private List<String> giveUpDenied() {
+        Run run = attempt("schemas", "give-up");
+        if (run.err().contains("Nothing was given up")) {
+            assertThat(run.status()).isOne();
+            return List.of();
+        }
+        assertThat(run.status()).as("%s", run).isZero();
+        assertThat(run.out()).startsWith("Given up: ");
+        return Pattern.compile("\\d+")
+                .matcher(run.out())
+                .results()
+                .map(MatchResult::group)
+                .toList();
     }
 
     private void awaitRejects(Runnable meanwhile) {
