@@ -43,3 +43,12 @@ A ratio under 1 probably means that the slowed broker left the others more of th
 **A slow leader still misses the target of 2 s.** One run with a slow disk was traced through Kafka's metadata. The healthy leaders had left the slow broker out within about a second.
 But it had also left out a healthy follower, which it served last. Its leaderships moved after about 2.6 s, that follower was back 0.3 s later, and the slow broker was out of every set after 3.3 s.
 The workers' own accounts showed waits of 2.6 s at most, and the consumer saw 5.3. So the rest probably arises in Kafka's consumer, which stays with a former leader until that has learned of the change. That was not proven.
+
+## When the slow follower is the controller
+
+`SlowFollowersTest` once failed on a starved machine, with an append that had waited for two minutes. Its logs were gone, but sixteen more runs took about 14, 45 or 85 s, and the logs of those showed why.
+A leader has one request for a change of an in-sync set in flight. If the follower that stands still is also the active controller, that request waits for Kafka's 30 s, although another controller leads after one.
+
+Lowering `controller.socket.timeout.ms` would also repeat users' forwarded requests, and a repeated creation of a topic fails. So a patch gives that one channel two seconds. Kafka already treats a repeated change as stale.
+With ten such tests on four cores, sixteen runs took 64 to 176 s without the patch, on a third of a core each, and sixteen took 46 to 66 s with it, on half a core each. Most of that is the brokers' start.
+The two minutes did not recur in either, so several such waits in a row are the likely cause, and not a proven one. The test now gives Kafka's own time-out an hour, so that it cannot end the wait.

@@ -40,6 +40,8 @@ public record LocalBroker(int id, List<Endpoint> cluster, Path dir, int cores, M
 
     private static final String DATA = "data";
     private static final int MANY_CORES = 8;
+    /// How long the other controllers wait for a silent leader before they elect another.
+    static final int QUORUM_TIMEOUT_MS = 1000;
 
     /// Where a broker listens, and where clients and other brokers reach it.
     public record Endpoint(String host, int port, int controllerPort) {}
@@ -157,7 +159,7 @@ public record LocalBroker(int id, List<Endpoint> cluster, Path dir, int cores, M
         settings.put("replica.lag.time.max.ms", 3000);
         settings.put("replica.fetch.wait.max.ms", 250);
         settings.put("replica.fetch.backoff.ms", 100);
-        settings.put("controller.quorum.fetch.timeout.ms", 1000);
+        settings.put("controller.quorum.fetch.timeout.ms", QUORUM_TIMEOUT_MS);
         settings.put("controller.quorum.election.timeout.ms", 500);
         settings.put("controller.quorum.election.backoff.max.ms", 500);
         settings.put("controller.quorum.request.timeout.ms", 1000);

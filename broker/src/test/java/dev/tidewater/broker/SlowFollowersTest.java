@@ -22,9 +22,14 @@ import org.junit.jupiter.api.io.TempDir;
 class SlowFollowersTest {
     private static final String USUAL = "usual";
     private static final String STRICT = "strict";
-    /// Kafka by itself would wait this long for a follower that stands still.
-    private static final Map<String, String> PATIENT =
-            Map.of("replica.lag.time.max.ms", "3600000", "broker.session.timeout.ms", "3600000");
+    /// Kafka by itself would wait this long for a follower or a controller that stands still.
+    private static final Map<String, String> PATIENT = Map.of(
+            "replica.lag.time.max.ms",
+            "3600000",
+            "broker.session.timeout.ms",
+            "3600000",
+            "controller.socket.timeout.ms",
+            "3600000");
 
     @Test
     void appendsGoOnWithoutWhicheverFollowerStandsStill(@TempDir Path dir) throws Exception {
