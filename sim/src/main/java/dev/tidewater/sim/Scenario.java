@@ -91,6 +91,19 @@ public record Scenario(
         return seed % 4 == 0 || any.faults.isEmpty() ? faulty : PoisonedScenario.of(faulty);
     }
 
+    /// Owners are often late, for long enough that their standbys have agreed with them. In most runs some inputs fail
+    /// on one copy only.
+    static Scenario drawForHedges(long seed) {
+        Scenario any = seed % 3 == 0 ? drawForTotals(seed) : drawPlain(seed);
+        List<Fault> faults = Stream.concat(
+                        Stream.of(Fault.PAUSE, Fault.SLOW_WORKER, Fault.BAD_NETWORK),
+                        any.faults.stream().filter(Scenario::isUsual).limit(1))
+                .toList();
+        Setup setup = any.setup.withStandbys(Math.max(1, any.setup.coordinator().standbys()));
+        Scenario late = new Scenario(seed, setup, any.workload, faults, true, Math.max(any.durationNs, 15 * SECOND));
+        return seed % 4 == 0 || any.faults.isEmpty() ? late : PoisonedScenario.of(late);
+    }
+
     private static boolean isUsual(Fault fault) {
         return !RARE.contains(fault) && !Sleeps.KINDS.contains(fault);
     }

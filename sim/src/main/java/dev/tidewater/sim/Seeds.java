@@ -16,8 +16,11 @@ public final class Seeds {
     private static final String USAGE =
             "usage: sim/run SEED | sim/run FIRST_SEED COUNT [THREADS [MOST_FAILURES [STEP]]]";
 
-    /// From here to the first [WholeRun], each seed is a run among brokers with queues and slow spells.
+    /// From here on, each seed is a run among brokers with queues and slow spells.
     public static final long FIRST_WITH_TRIOS = 500_000_000;
+
+    /// From here to the first [WholeRun], standbys often hedge.
+    public static final long FIRST_WITH_HEDGES = 900_000_000;
 
     /// A seed that failed.
     public record Failure(long seed, Throwable cause) {
@@ -70,6 +73,10 @@ public final class Seeds {
         if (seed >= WholeRun.FIRST_SEED) {
             new WholeRun(seed, trace).run();
             return Tally.NONE;
+        }
+        if (seed >= FIRST_WITH_HEDGES) {
+            Simulation late = new Simulation(Scenario.drawForHedges(seed), trace);
+            return (seed % 17 < 3 ? late.withSavepoints() : late).run();
         }
         if (seed >= FIRST_WITH_TRIOS) {
             Simulation slow = new Simulation(Scenario.drawForOpenSenders(seed), trace).amongSlowTrios();

@@ -23,6 +23,7 @@ import dev.tidewater.sim.invariant.FirstStageWaitsForNobody;
 import dev.tidewater.sim.invariant.ForwardsHaveNoGap;
 import dev.tidewater.sim.invariant.FrontiersStopAtHandoffs;
 import dev.tidewater.sim.invariant.HandoffRecords;
+import dev.tidewater.sim.invariant.HedgesStand;
 import dev.tidewater.sim.invariant.Invariant;
 import dev.tidewater.sim.invariant.KeysAreDecidedInOrder;
 import dev.tidewater.sim.invariant.Ledgers;
@@ -68,8 +69,9 @@ public final class Simulation {
             long refills,
             long readersOvertaken,
             long totals,
-            long overlapsOfTotals) {
-        public static final Tally NONE = new Tally(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+            long overlapsOfTotals,
+            long hedgedRecords) {
+        public static final Tally NONE = new Tally(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 
         public Tally plus(Tally other) {
             return new Tally(
@@ -85,7 +87,8 @@ public final class Simulation {
                     refills + other.refills,
                     readersOvertaken + other.readersOvertaken,
                     totals + other.totals,
-                    overlapsOfTotals + other.overlapsOfTotals);
+                    overlapsOfTotals + other.overlapsOfTotals,
+                    hedgedRecords + other.hedgedRecords);
         }
     }
 
@@ -192,7 +195,12 @@ public final class Simulation {
         HandoffRecords handoffs = new HandoffRecords(layout, world.brokers(), outputs);
         FrontiersStopAtHandoffs frontiers = new FrontiersStopAtHandoffs(handoffs, ledgers);
         ledgers.watch(frontiers);
-        cluster.tap(frontiers::onMessage);
+        HedgesStand hedges = new HedgesStand(layout, world.brokers());
+        ledgers.watch(hedges);
+        cluster.tap((writer, message) -> {
+            frontiers.onMessage(writer, message);
+            hedges.onMessage(writer, message);
+        });
         StepsAccountForReleases steps = new StepsAccountForReleases(layout);
         ledgers.watch(steps);
         AgreedTimeHolds agreedTime = new AgreedTimeHolds(layout, handoffs);
@@ -275,6 +283,7 @@ public final class Simulation {
                         .mapToLong(SimPartition::readersOvertaken)
                         .sum(),
                 totals.totals(),
-                totals.overlaps());
+                totals.overlaps(),
+                hedges.records());
     }
 }

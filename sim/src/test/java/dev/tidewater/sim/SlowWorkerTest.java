@@ -39,6 +39,11 @@ class SlowWorkerTest {
     }
 
     @Test
+    void aHandoffInALaterStageDoesNotWaitForItIfItHasStandbys() {
+        assertThat(handoffMs(1, PAUSE_MS, 1)).isLessThan(PROMPT_MS);
+    }
+
+    @Test
     @KnownBug(id = "K2-43", failsWith = "the handoff's time")
     void aHandoffInALaterStageDoesNotWaitForIt() {
         assertThat(handoffMs(1, PAUSE_MS)).as("the handoff's time").isLessThan(PROMPT_MS);
@@ -60,12 +65,16 @@ class SlowWorkerTest {
         }
     }
 
-    /// From the planned time to the step's end.
     private static long handoffMs(int stage, long pauseMs) {
+        return handoffMs(stage, pauseMs, 0);
+    }
+
+    /// From the planned time to the step's end.
+    private static long handoffMs(int stage, long pauseMs, int standbys) {
         Load load = new Load(Extra.LATER_STAGE, 500, 50, 0, 0);
-        try (LoadedScene scene = new LoadedScene(Setup.standard(8, 1), 4, 32, load)) {
+        try (LoadedScene scene = new LoadedScene(Setup.standard(8, 1).withStandbys(standbys), 4, 32, load)) {
             scene.scheduler.runFor(3 * SECOND);
-            scene.feed(2);
+            scene.feed(2 + 20 * standbys);
             List<History.Span> owners = scene.leader().owners();
             History.Span moved = owners.stream()
                     .filter(span -> span.stage() == stage)

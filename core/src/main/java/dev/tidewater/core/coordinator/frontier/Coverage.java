@@ -66,8 +66,16 @@ final class Coverage {
         return frontierMs;
     }
 
+    /// The bins that have not been reported at a time beyond the frontier.
+    BinSet shortOf(long timeMs) {
+        return reports.entrySet().stream()
+                .filter(report -> report.getValue() >= timeMs)
+                .map(Map.Entry::getKey)
+                .reduce(all, BinSet::minus);
+    }
+
     /// The bins that hold the frontier back.
     BinSet laggards() {
-        return reports.keySet().stream().reduce(all, BinSet::minus);
+        return shortOf(Long.MIN_VALUE);
     }
 }
