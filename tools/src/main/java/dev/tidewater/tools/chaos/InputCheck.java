@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,18 @@ final class InputCheck {
             }
         }
         return count;
+    }
+
+    /// Shows a partition's records up to its present end, without the engine's own.
+    static void forEachOfUsers(Partition partition, Logs logs, Consumer<ConsumerRecord<byte[], byte[]>> visitor) {
+        try (Reader log = new Reader(
+                logs.open(partition, 0), logs.ends(List.of(partition)).getOrDefault(partition, 0L))) {
+            for (var found = log.next(); found != null; found = log.next()) {
+                if (!isEngines(found)) {
+                    visitor.accept(found);
+                }
+            }
+        }
     }
 
     private static boolean isEngines(ConsumerRecord<byte[], byte[]> record) {

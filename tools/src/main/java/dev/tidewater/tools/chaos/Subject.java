@@ -6,6 +6,7 @@ import dev.tidewater.node.Cluster;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.local.Blueprint;
+import dev.tidewater.testkit.workload.CallsJob;
 import dev.tidewater.testkit.workload.OperatorsJob;
 import dev.tidewater.testkit.workload.SchemasJob;
 import dev.tidewater.tools.verify.Logs;
@@ -35,7 +36,9 @@ interface Subject extends AutoCloseable {
             case "fleet" -> new FleetSubject();
             case OperatorsJob.NAME -> new OperatorsSubject();
             case SchemasJob.NAME -> new SchemasSubject();
-            default -> throw new UserError("Chaos runs the job fleet, operators or schemas, not '%s'.".formatted(job));
+            case CallsJob.NAME -> new CallsSubject();
+            default ->
+                throw new UserError("Chaos runs the job fleet, operators, schemas or calls, not '%s'.".formatted(job));
         };
     }
 

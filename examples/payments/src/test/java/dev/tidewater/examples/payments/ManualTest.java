@@ -15,6 +15,7 @@ import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.MapState;
 import dev.tidewater.api.Measure;
 import dev.tidewater.api.Params;
+import dev.tidewater.api.Service;
 import dev.tidewater.api.SortedMapState;
 import dev.tidewater.api.State;
 import dev.tidewater.api.Timeouts;
@@ -24,6 +25,11 @@ import dev.tidewater.examples.payments.SpendingJob.Payment;
 import dev.tidewater.testkit.Emitted;
 import dev.tidewater.testkit.JobTester;
 import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -40,13 +46,30 @@ class ManualTest {
     private static final String PACKAGE = "java/dev/tidewater/examples/payments/";
 
     private static final List<String> PAGES =
-            List.of("concepts", "first-job", "jobs", "codecs", "bridges", "device-time");
+            List.of("concepts", "first-job", "jobs", "codecs", "bridges", "device-time", "calls");
 
     record Charge(String id, long cents) {}
 
     record Visit(String page, long atMs) {}
 
     record Fix(String vehicle, long atMs) {}
+
+    record Geocoder(HttpClient http, String url) implements Service.Client<String, String> {
+        Geocoder(String url) {
+            this(HttpClient.newHttpClient(), url);
+        }
+
+        @Override
+        public String call(String position, String id) throws Exception {
+            var request = HttpRequest.newBuilder(URI.create(url + "?at=" + URLEncoder.encode(position, UTF_8)))
+                    .header("Idempotency-Key", id);
+            var response = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+            if (response.statusCode() != 200) {
+                throw new IOException("the geocoder said " + response.statusCode());
+            }
+            return response.body();
+        }
+    }
 
     static final class Uploads implements KeyedFunction<String, Fix, Fix> {
         static final SortedMapState<Long, Fix> HELD =
@@ -125,6 +148,26 @@ class ManualTest {
         tester.advance(Duration.ofHours(2));
         assertThat(texts(tester, "orders-by-hour")).containsExactly("2 orders");
         assertThat(tester.rejects()).hasSize(1);
+    }
+
+    @Test
+    void calls() {
+        var text = Codecs.strings();
+        String url = "http://127.0.0.1/geocode";
+        JobTester tester = testerOf(flow -> {
+            var geocoder = Service.of(() -> new Geocoder(url), text, Duration.ofSeconds(2))
+                    .inFlight(200)
+                    .retries(2, Duration.ofMillis(100));
+            flow.source("alerts", text, text)
+                    .call("geocode", text, geocoder)
+                    .map(called -> called.value() + " is in " + called.answerOr("an unknown street"))
+                    .sink("located", text);
+        });
+        tester.send("alerts", "van", "52.2,0.1");
+        tester.advance(Duration.ofMillis(1));
+        tester.calls("geocode", text).getFirst().answer(text, "Mill Road");
+        tester.advance(Duration.ofMillis(2));
+        assertThat(texts(tester, "located")).containsExactly("52.2,0.1 is in Mill Road");
     }
 
     @Test
