@@ -65,6 +65,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             OwnersCommand.class,
             MovesCommand.class,
             KeyCommand.class,
+            EraseCommand.class,
             SeedCommand.class,
             LoadCommand.class,
             VerifyCommand.class,

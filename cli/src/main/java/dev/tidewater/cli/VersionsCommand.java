@@ -15,8 +15,11 @@ final class VersionsCommand extends ClusterAction {
             return;
         }
         Table table = new Table("VERSION", "FROM", "CODE", "PARAMETERS");
-        versions.forEach(
-                version -> table.row(version.number(), Times.text(version.fromMs()), version.code(), version.params()));
+        versions.forEach(version -> table.row(
+                version.number(),
+                Times.text(version.fromMs()),
+                version.code(),
+                version.params() + (version.erases() ? ", erasing keys" : "")));
         say(table.toString());
     }
 }

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -115,6 +116,30 @@ public final class JobTester {
 
     public void upgrade(Supplier<? extends Job> job) {
         upgrade(job, Map.of());
+    }
+
+    /// Drops all of a key's state, timers and open windows, as `tidewater erase` does. It moves time on by a
+    /// millisecond, which is when that happens.
+    ///
+    /// @param stages their names, or the topics that they read. With none, it erases in all.
+    public <K> void erase(K key, Codec<K> keyCodec, String... stages) {
+        Set<Integer> numbers = Stream.of(stages).map(this::stageNamed).collect(Collectors.toSet());
+        checkReplay();
+        for (Instance instance : List.of(live, replay)) {
+            instance.erase(encode(keyCodec, key), stage -> numbers.isEmpty() || numbers.contains(stage), timeMs + 1);
+        }
+        advanceTo(timeMs + 1);
+    }
+
+    private int stageNamed(String name) {
+        return graph().declaredNodes().stream()
+                .filter(node -> (node instanceof Node.Exchange exchange
+                                && exchange.name().equals(name))
+                        || (node instanceof Node.Source source
+                                && (name.equals(source.topic()) || name.equals(source.bridgedTopic()))))
+                .map(root -> graph().stageOf(root.id()))
+                .findAny()
+                .orElseThrow(() -> new IllegalArgumentException("the job has no stage '" + name + "'"));
     }
 
     /// Sends a record to a source, a bridged topic or a shared table, through the job's own codecs. What a table is

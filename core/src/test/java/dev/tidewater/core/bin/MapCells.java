@@ -3,6 +3,7 @@ package dev.tidewater.core.bin;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.state.BinState;
+import dev.tidewater.core.state.CellSearch;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -35,6 +36,37 @@ public class MapCells implements BinState {
     @Override
     public void remove(Slice cell) {
         cells.remove(ByteBuffer.wrap(cell.toArray()));
+    }
+
+    /// It finds what is there whenever it is asked.
+    @Override
+    public CellSearch search(CellSearch.Filter filter) {
+        return new CellSearch() {
+            @Override
+            public @Nullable Slice peek() {
+                return cells.entrySet().stream()
+                        .filter(cell -> filter.mayWant(sliceOf(cell.getKey()), Slice.of(cell.getValue())))
+                        .map(cell -> sliceOf(cell.getKey()))
+                        .findAny()
+                        .orElse(null);
+            }
+
+            @Override
+            public void advance() {}
+
+            @Override
+            public boolean isOver() {
+                return peek() == null;
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    @SuppressWarnings("ByteBufferBackingArray") // Each wraps a whole array.
+    static Slice sliceOf(ByteBuffer name) {
+        return Slice.of(name.array());
     }
 
     @Override

@@ -124,7 +124,11 @@ final class Endpoints {
                         "/api/resize/cancel",
                         _ -> loop.command(leader -> leader.resizes().cancel())),
                 post("/api/autopilot", this::autopilot, "on"));
-        return Stream.of(own.stream(), new SavepointEndpoints(loop).routes(), new SchemaEndpoints(schemas).routes())
+        return Stream.of(
+                        own.stream(),
+                        new SavepointEndpoints(loop).routes(),
+                        new ErasureEndpoints(cluster, versions, loop).routes(),
+                        new SchemaEndpoints(schemas).routes())
                 .flatMap(Function.identity())
                 .toList();
     }
@@ -171,7 +175,8 @@ final class Endpoints {
                                 leader.top(),
                                 schemas.get().view(),
                                 staged.backlogs(),
-                                staged.calls()))
+                                staged.calls(),
+                                leader.erasures()))
                         : Optional.empty())
                 : Optional.empty();
         return Reply.text(Metrics.text(figures));

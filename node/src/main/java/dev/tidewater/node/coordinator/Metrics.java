@@ -2,6 +2,7 @@ package dev.tidewater.node.coordinator;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tidewater.core.coordinator.view.ErasureView;
 import dev.tidewater.core.coordinator.view.SavepointsView;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.coordinator.view.StatusView.WorkerView;
@@ -25,7 +26,8 @@ final class Metrics {
             TopView top,
             SchemasView schemas,
             List<StagedWatch.Backlog> backlogs,
-            List<CallBacklog> calls) {}
+            List<CallBacklog> calls,
+            List<ErasureView> erasures) {}
 
     private final Scrape scrape = new Scrape();
 
@@ -39,6 +41,7 @@ final class Metrics {
             metrics.cluster(known.status());
             metrics.schemas(known.schemas());
             metrics.adoptions(known.backlogs());
+            metrics.erasures(known.erasures());
             metrics.calls(known.calls());
             StageMetrics.addLoad(metrics.scrape, known.top());
         });
@@ -116,6 +119,23 @@ final class Metrics {
             waited.add(labels, call.waitedMs() / 1000);
             failures.add(labels, call.worst().failures());
         }
+    }
+
+    private void erasures(List<ErasureView> erasures) {
+        one("erasures", "Erasures of keys that the job has had.", erasures.size());
+        one(
+                "erasures_pending",
+                "Those that some lane is not known to have carried out.",
+                erasures.stream().filter(each -> each.lanesPending() > 0).count());
+        one(
+                "erasure_stored_timestamp_seconds",
+                "The time of the oldest whose state a checkpoint or a restore point may still hold, or 0.",
+                erasures.stream()
+                                .filter(each -> !each.isOutOfStore())
+                                .mapToLong(ErasureView::timeMs)
+                                .min()
+                                .orElse(0)
+                        / 1000);
     }
 
     private void stuck(List<StuckView> inputs) {

@@ -53,7 +53,7 @@ public final class WorkerNode {
                 data,
                 memory,
                 MemoryWatch.start(memory),
-                new BackgroundVersions(cluster.versions().guarded()::unkeptGraph, System::nanoTime),
+                new BackgroundVersions(cluster.versions().guarded(), System::nanoTime),
                 JobProcess.ofThisJvm(),
                 CpuWatch.start(memory.threads()),
                 restart);

@@ -78,7 +78,8 @@ class MetricsTest {
         StatusView shown = ReadOnlyStatus.of(status(List.of(stuck(StuckView.State.PARKED, "secret"))));
 
         assertThat(Reply.json(shown).body()).doesNotContain("secret");
-        assertThat(Metrics.text(Optional.of(new Metrics.Figures(shown, TOP, SchemasView.NONE, List.of(), List.of()))))
+        assertThat(Metrics.text(Optional.of(
+                        new Metrics.Figures(shown, TOP, SchemasView.NONE, List.of(), List.of(), List.of()))))
                 .doesNotContain("secret")
                 .contains("tidewater_inputs_parked 1.0", "tidewater_problems 1.0", "broke_job_total 1.0");
     }
@@ -88,8 +89,8 @@ class MetricsTest {
     }
 
     private static Stream<String> lines(List<StuckView> stuck) {
-        return Metrics.text(
-                        Optional.of(new Metrics.Figures(status(stuck), TOP, SchemasView.NONE, List.of(), List.of())))
+        return Metrics.text(Optional.of(
+                        new Metrics.Figures(status(stuck), TOP, SchemasView.NONE, List.of(), List.of(), List.of())))
                 .lines();
     }
 

@@ -7,6 +7,7 @@ import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Params;
 import dev.tidewater.api.graph.Graph;
+import dev.tidewater.core.model.Erasure;
 import dev.tidewater.core.model.JobVersion;
 import java.lang.ref.WeakReference;
 import java.util.Map;
@@ -28,8 +29,12 @@ class BackgroundVersionsTest {
 
     private final AtomicLong nowNs = new AtomicLong();
     private final Graph first = Flow.graphOf(new Echo(), Map.of());
-    private final BackgroundVersions versions =
-            new BackgroundVersions(_ -> Flow.graphOf(new Echo(), Map.of()), nowNs::get);
+    private final BackgroundVersions versions = new BackgroundVersions(
+            _ -> Flow.graphOf(new Echo(), Map.of()),
+            _ -> {
+                throw new AssertionError();
+            },
+            nowNs::get);
 
     @Test
     void onlyAnOldVersionThatNoLaneHasIsFreedAndItComesBack() {
@@ -47,9 +52,20 @@ class BackgroundVersionsTest {
         assertThat(await(2)).isNotSameAs(used).isNotSameAs(latest.get());
     }
 
+    @Test
+    void anErasureRunsTheCodeThatHasBeenCompiled() {
+        JobVersion upgrade = new JobVersion(2, "id", 0);
+
+        assertThat(await(upgrade.as(3, 1).erasing(new Erasure.Ref(3, "keys")))).isSameAs(await(upgrade));
+    }
+
     private Graph await(int number) {
+        return await(new JobVersion(number, "id" + number, 0));
+    }
+
+    private Graph await(JobVersion version) {
         while (true) {
-            Graph graph = versions.find(new JobVersion(number, "id", 0));
+            Graph graph = versions.find(version);
             if (graph != null) {
                 return graph;
             }

@@ -4,9 +4,11 @@ import static dev.tidewater.sim.world.Scheduler.MS;
 import static dev.tidewater.sim.world.Scheduler.SECOND;
 
 import dev.tidewater.api.graph.Graph;
+import dev.tidewater.core.model.Erasure;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.VersionLoader;
 import dev.tidewater.sim.workload.Editions;
+import dev.tidewater.sim.workload.SimErasures;
 import dev.tidewater.sim.world.Dice;
 import java.lang.ref.WeakReference;
 import java.util.HashMap;
@@ -32,6 +34,14 @@ final class SlowVersions implements VersionLoader {
         long nowNs = world.scheduler().nowNs();
         return readyNs.computeIfAbsent(version.id(), _ -> nowNs + dice.scale(MS, 2 * SECOND)) <= nowNs
                 ? loaded.computeIfAbsent(version, _ -> Editions.of(world.layout(), version))
+                : null;
+    }
+
+    @Override
+    public @Nullable Erasure erasure(Erasure.Ref ref) {
+        long nowNs = world.scheduler().nowNs();
+        return readyNs.computeIfAbsent(ref.id(), _ -> nowNs + dice.scale(MS, 2 * SECOND)) <= nowNs
+                ? SimErasures.of(ref)
                 : null;
     }
 

@@ -23,6 +23,7 @@ import dev.tidewater.sim.cluster.WorkerNode;
 import dev.tidewater.sim.cluster.World;
 import dev.tidewater.sim.invariant.PreviewsAreWhatRuns;
 import dev.tidewater.sim.workload.Shapes;
+import dev.tidewater.sim.workload.SimErasures;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.testkit.workload.TotalsJob;
 import java.time.Instant;
@@ -33,6 +34,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /// Gives commands at random, to any coordinator that believes that it leads. A refusal is the only error allowed.
 public final class Operator {
@@ -75,6 +78,24 @@ public final class Operator {
                                         JobVersion.FIRST + before + 1,
                                         id,
                                         world.scheduler().wallMs() + noticeMs);
+                            }));
+        }
+    }
+
+    /// Erases some keys a few times, at notice as short as that of [#startUpgrading].
+    public void startErasing(long durationNs, Supplier<String> anyKey) {
+        for (int left = dice.between(2, 8); left > 0; left--) {
+            List<String> keys = Stream.generate(anyKey).limit(dice.scale(1, 30)).toList();
+            long noticeMs = dice.scale(1, 3_000);
+            world.scheduler()
+                    .after(
+                            dice.between(0, 100) * durationNs / 100,
+                            () -> command("erase " + keys + " in " + noticeMs + " ms", leader -> {
+                                long atMs = world.scheduler().wallMs() + noticeMs;
+                                return leader.erase(
+                                        SimErasures.after(
+                                                JobVersion.newestOf(leader.upgrades()), atMs, List.of(), keys),
+                                        atMs);
                             }));
         }
     }

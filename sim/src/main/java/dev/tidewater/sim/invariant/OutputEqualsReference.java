@@ -25,6 +25,7 @@ import dev.tidewater.sim.log.Stored.Payload;
 import dev.tidewater.sim.workload.Editions;
 import dev.tidewater.sim.workload.Hangs;
 import dev.tidewater.sim.workload.Poison;
+import dev.tidewater.sim.workload.SimErasures;
 import dev.tidewater.testkit.Decisions;
 import dev.tidewater.testkit.Input;
 import dev.tidewater.testkit.Lane;
@@ -177,7 +178,8 @@ public final class OutputEqualsReference implements Invariant {
                             OutputEqualsReference::home,
                             version.number(),
                             fromMs,
-                            Editions.of(layout, version)));
+                            Editions.of(layout, version),
+                            SimErasures.keysOf(version, layout, lane.stage())));
             restart();
         }
     }
@@ -255,7 +257,12 @@ public final class OutputEqualsReference implements Invariant {
         });
         if (payload.control(signer, lane) instanceof Control.Upgrade(JobVersion version)) {
             Graph graph = Editions.of(layout, version);
-            feed(run -> run.source(laneOf(lane)).upgrade(version.number(), version.fromMs(), graph));
+            feed(run -> run.source(laneOf(lane))
+                    .upgrade(
+                            version.number(),
+                            version.fromMs(),
+                            graph,
+                            SimErasures.keysOf(version, layout, lane.stage())));
             total = -1;
         }
         inputObservers.forEach(observer -> observer.accept(lane, stored));

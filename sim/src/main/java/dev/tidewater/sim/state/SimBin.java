@@ -1,9 +1,12 @@
 package dev.tidewater.sim.state;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.BinState;
+import dev.tidewater.core.state.CellSearch;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.StateBackend.Urgency;
 import java.nio.ByteBuffer;
@@ -174,6 +177,52 @@ final class SimBin implements BinState {
     public void remove(Slice name) {
         changed.put(cell(name), SimFile.REMOVED);
         backend.onWrite();
+    }
+
+    /// It looks only once it is asked, and then after a read of the disk.
+    @Override
+    public CellSearch search(CellSearch.Filter filter) {
+        return new CellSearch() {
+            private final Set<ByteBuffer> passed = new HashSet<>();
+            private @Nullable ByteBuffer current;
+            private boolean hasRead;
+
+            @Override
+            public @Nullable Slice peek() {
+                if (!hasRead) {
+                    backend.fromDisk(() -> hasRead = true);
+                }
+                current = hasRead ? next() : null;
+                return current == null ? null : sliceOf(current);
+            }
+
+            private @Nullable ByteBuffer next() {
+                return allCells().entrySet().stream()
+                        .filter(cell -> !passed.contains(cell.getKey()))
+                        .filter(cell -> filter.mayWant(sliceOf(cell.getKey()), Slice.of(cell.getValue())))
+                        .map(Map.Entry::getKey)
+                        .min(ByteBuffer::compareTo)
+                        .orElse(null);
+            }
+
+            @Override
+            public void advance() {
+                passed.add(requireNonNull(current));
+            }
+
+            @Override
+            public boolean isOver() {
+                return hasRead && next() == null;
+            }
+
+            @Override
+            public void close() {}
+        };
+    }
+
+    @SuppressWarnings("ByteBufferBackingArray") // Each wraps a whole array.
+    private static Slice sliceOf(ByteBuffer name) {
+        return Slice.of(name.array());
     }
 
     private ByteBuffer cell(Slice name) {

@@ -36,7 +36,7 @@ import java.util.stream.Stream;
 
 /// Stops the job at a final savepoint, and restores that with other sizes and code. The production [Handover] decides
 /// what the new job takes over, and a refusal fails the run.
-record Replacement(Deployment job, Dice dice) {
+record Replacement(Deployment job, Dice dice, Erasures erasures) {
     /// By then any input that hangs has been skipped.
     private static final long CALM_NS = 50 * SECOND;
 
@@ -138,7 +138,7 @@ record Replacement(Deployment job, Dice dice) {
                 requireNonNull(next.layout().spec().restoration()).state();
         Layout completed = new Layout(graph, sized.restoredBy(handover.completed(layout, state, null)));
         return new World(
-                completed,
+                erasures.handTo(completed),
                 next.setup(),
                 next.scheduler(),
                 next.dice(),

@@ -3,6 +3,7 @@ package dev.tidewater.sim.whole;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.sim.world.Scheduler;
+import dev.tidewater.testkit.workload.Baskets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,7 +16,9 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// Works out what [WholeJob] must send, from the producers' records and the manual's rules alone. It shares the job's
 /// arithmetic and none of the engine's code, and it knows nothing of lanes, savepoints or losses.
@@ -24,40 +27,66 @@ final class RightOutput {
 
     private final NavigableMap<Long, Integer> editions;
     private final NavigableMap<Long, Map<String, Long>> rates;
+    private final Erasures erasures;
     private final Map<String, List<Item>> sinks = new LinkedHashMap<>();
 
     /// @param input gives a topic's records in the order of their timestamps
     /// @param editions the code's, by the time from which each is in force
-    RightOutput(Function<String, List<Item>> input, NavigableMap<Long, Integer> editions, boolean hasExtras) {
+    RightOutput(
+            Function<String, List<Item>> input,
+            NavigableMap<Long, Integer> editions,
+            boolean hasExtras,
+            Erasures erasures) {
+        this.erasures = erasures;
         this.editions = editions;
         this.rates = versionsOf(
                 input.apply(WholeJob.RATES), stampMs -> Math.ceilDiv(stampMs + WholeJob.RATES_DELAY_MS, 1_000) * 1_000);
-        var accounts = versionsOf(input.apply(WholeJob.ACCOUNTS), stampMs -> stampMs + ACCOUNTS_DELAY_MS);
+        Map<String, List<Item>> accounts = input.apply(WholeJob.ACCOUNTS).stream()
+                .map(change -> new Item(
+                        effectOf(change, stampMs -> stampMs + ACCOUNTS_DELAY_MS), change.key(), change.value()))
+                .collect(Collectors.groupingBy(Item::key));
         List<Item> orders = sturdy(input.apply(WholeJob.ORDERS));
         List<Item> parcels = sturdy(input.apply(WholeJob.PARCELS));
-        List<Item> stirred = stirred(withTimers(orders));
-        List<Item> shipped = stirred(withTimers(parcels));
-        List<Item> windows = windows(stirred, WholeJob.WINDOW_MS, WholeJob::stir);
+        List<Item> stirred = erasures.in(WholeJob.ORDERS, orders, own -> stirred(withTimers(own)));
+        List<Item> shipped = erasures.in(WholeJob.PARCELS, parcels, own -> stirred(withTimers(own)));
+        List<Item> windows =
+                erasures.in(WholeJob.ORDERS, stirred, own -> windows(own, WholeJob.WINDOW_MS, WholeJob::stir));
         sinks.put(WholeJob.STIRRED, stirred);
         sinks.put(WholeJob.SHIPPED, shipped);
         sinks.put(
                 WholeJob.BILLED,
                 stirred.stream()
                         .map(item -> new Item(
-                                item.timeMs(),
-                                item.key(),
-                                WholeJob.bill(item.value(), at(accounts, item).get(item.key()))))
+                                item.timeMs(), item.key(), WholeJob.bill(item.value(), accountOf(item, accounts))))
                         .toList());
         sinks.put(WholeJob.WINDOWS, windows);
-        sinks.put(WholeJob.TOTALS, windows(byGroup(windows.stream()).toList(), WholeJob.TOTAL_MS, Long::sum));
-        sinks.put(WholeJob.MERGED, stirred(byGroup(Stream.concat(stirred.stream(), shipped.stream()))));
+        sinks.put(
+                WholeJob.TOTALS,
+                erasures.in(
+                        "groups",
+                        byGroup(windows.stream()).toList(),
+                        own -> windows(own, WholeJob.TOTAL_MS, Long::sum)));
+        sinks.put(
+                WholeJob.MERGED,
+                erasures.in(
+                        "merging",
+                        byGroup(Stream.concat(stirred.stream(), shipped.stream()))
+                                .toList(),
+                        own -> stirred(own.stream())));
         sinks.put(
                 WholeJob.REJECTS,
                 Stream.concat(orders.stream(), parcels.stream())
                         .filter(RightOutput::isRejected)
                         .toList());
         if (hasExtras) {
-            sinks.putAll(RightBaskets.of(stirred));
+            for (String sink : List.of(Baskets.BASKETS, Baskets.COLLECTED, Baskets.TRIPS)) {
+                sinks.put(
+                        sink,
+                        erasures.in(
+                                WholeJob.ORDERS,
+                                stirred,
+                                own -> requireNonNull(RightBaskets.of(own).get(sink))));
+            }
         }
     }
 
@@ -90,16 +119,29 @@ final class RightOutput {
         return rows;
     }
 
+    /// The row that an order is joined with: the last change by its time, unless the join has erased that since.
+    private @Nullable Long accountOf(Item order, Map<String, List<Item>> changes) {
+        return changes.getOrDefault(order.key(), List.of()).reversed().stream()
+                .filter(change -> change.timeMs() <= order.timeMs())
+                .findFirst()
+                .filter(change ->
+                        change.value() != Item.DELETED && change.timeMs() >= erasures.lastBy(order, "billing"))
+                .map(Item::value)
+                .orElse(null);
+    }
+
     /// The rows of the run's first millisecond were there before the job, and count for all times.
+    private static long effectOf(Item change, LongUnaryOperator effectMs) {
+        return change.timeMs() == Scheduler.EPOCH_MS ? 0 : effectMs.applyAsLong(change.timeMs());
+    }
+
     private static NavigableMap<Long, Map<String, Long>> versionsOf(List<Item> changes, LongUnaryOperator effectMs) {
         NavigableMap<Long, Map<String, Long>> versions = new TreeMap<>();
         versions.put(0L, Map.of());
         Map<String, Long> rows = new HashMap<>();
         for (Item change : changes) {
             change.applyTo(rows);
-            versions.put(
-                    change.timeMs() == Scheduler.EPOCH_MS ? 0 : effectMs.applyAsLong(change.timeMs()),
-                    Map.copyOf(rows));
+            versions.put(effectOf(change, effectMs), Map.copyOf(rows));
         }
         return versions;
     }

@@ -56,6 +56,11 @@ public final class WholeRun {
     /// From this one on, they have [Surges] too.
     public static final long FIRST_WITH_SURGES = 1_750_000_000;
 
+    /// The seeds whose tens of millions are this digit have [Erasures] too, beside whatever their range has.
+    private static final long ERASING_DIGIT = 2;
+
+    public static final long FIRST_WITH_ERASURES = FIRST_SEED + ERASING_DIGIT * 10_000_000;
+
     /// The reference goes by the true time, and no input can make a restored job's first checkpoint again.
     private static final Set<Fault> LEFT_OUT = Set.of(
             Fault.CLOCK_STEP,
@@ -78,6 +83,10 @@ public final class WholeRun {
     private final Producers producers;
     private final @Nullable AdoptedTopic adopted;
     private final Deployment job;
+    private final Erasures erasures = new Erasures();
+
+    /// Null unless the run has erasures.
+    private final @Nullable Dice erasuresDice;
 
     /// The code's editions, by the time from which the operator has been told that each is in force.
     private final NavigableMap<Long, Integer> editions = new TreeMap<>(Map.of(0L, 0));
@@ -96,6 +105,7 @@ public final class WholeRun {
     public WholeRun(long seed, List<Event> events, @Nullable PrintStream trace) {
         this.events = events;
         dice = new Dice(seed).split();
+        erasuresDice = seed / 10_000_000 % 10 == ERASING_DIGIT ? new Dice(seed ^ 2).split() : null;
         scheduler = new Scheduler(trace);
         partitioning = dice.pick(List.of(Partitioning.ANY, Partitioning.JAVA));
         registry = seed % 4 == 2 ? new SimRegistry(scheduler, new Dice(-seed)) : null;
@@ -192,6 +202,9 @@ public final class WholeRun {
                 if ((accident == null || dice.chance(0.2)) && job.hasRestorePoint()) {
                     accident = new Accident(job, dice);
                 }
+                if (erasuresDice != null && (erasures.count() == 0 || erasuresDice.chance(0.6))) {
+                    erasures.order(job, erasuresDice);
+                }
                 job.note(event.name());
                 play(event);
                 if (dice.chance(0.7)) {
@@ -255,7 +268,7 @@ public final class WholeRun {
     }
 
     private void restore() {
-        begin(new Replacement(job, dice)
+        begin(new Replacement(job, dice, erasures)
                 .replaceBy(new WholeJob(
                         ++lastEdition, partitioning, registry, hasExtras, adopted != null, surges::onInput)));
         sinceStart = new Accident(job, dice);
@@ -411,7 +424,7 @@ public final class WholeRun {
 
     /// All timers and windows are due within ten seconds of the last input. Nothing more may come afterwards.
     private void judge() {
-        RightOutput right = new RightOutput(producers::survivors, editions, hasExtras);
+        RightOutput right = new RightOutput(producers::survivors, editions, hasExtras, erasures);
         long deadlineNs = scheduler.nowNs() + SETTLES_WITHIN_NS;
         do {
             job.pass(5 * SECOND);
@@ -423,6 +436,10 @@ public final class WholeRun {
     }
 
     private Optional<String> differenceFrom(RightOutput right) {
+        return erasures.pendingIn(job).or(() -> differenceOfOutput(right));
+    }
+
+    private Optional<String> differenceOfOutput(RightOutput right) {
         return job.standings()
                 .map(standings -> new StandingOutputIsRight(job.world().brokers(), standings))
                 .map(rule -> rule.differenceFrom(right)

@@ -4,6 +4,7 @@ import dev.tidewater.node.config.Secrets;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.local.Ports;
+import dev.tidewater.testkit.workload.OperatorsJob;
 import dev.tidewater.testkit.workload.SchemasJob;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -131,6 +132,10 @@ public final class ChaosCommand implements Callable<Integer> {
         demand(fullDisks || !only.contains(Fault.FULL_DISK), "The fault full-disk needs --full-disks.");
         if (!fullDisks) {
             kinds.remove(Fault.FULL_DISK);
+        }
+        if (!job.equals(OperatorsJob.NAME)) {
+            kinds.remove(Fault.ERASE_KEYS);
+            demand(!only.contains(Fault.ERASE_KEYS), "Erasing keys needs --job operators.");
         }
         if (!job.equals(SchemasJob.NAME)) {
             kinds.removeIf(kind -> kind.scope == Fault.Scope.REGISTRY);

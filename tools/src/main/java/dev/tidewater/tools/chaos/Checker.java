@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.ledger.History.Span;
+import dev.tidewater.core.model.Erasure;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.plan.Step;
@@ -24,19 +25,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 
 /// Holds a finished run against each [Promise], and gathers what is broken.
 final class Checker {
     private final Layout layout;
     private final Logs logs;
+    private final Function<Erasure.Ref, Erasure> erasures;
     private final Path scratch;
     private final Duration patience;
     private final Map<Promise, List<String>> broken = new EnumMap<>(Promise.class);
 
     /// @param patience how long to wait for an output that is due
-    Checker(Layout layout, Logs logs, Path scratch, Duration patience) {
+    Checker(Layout layout, Logs logs, Function<Erasure.Ref, Erasure> erasures, Path scratch, Duration patience) {
         this.layout = layout;
         this.logs = logs;
+        this.erasures = erasures;
         this.scratch = scratch;
         this.patience = patience;
     }
@@ -60,7 +64,9 @@ final class Checker {
 
     private Verdict verify(Logs source, Promise promise) throws InterruptedException {
         try (Spool spool = new FileSpool(scratch)) {
-            Verdict verdict = new Verifier(layout, source, spool, Shard.ALL, patience).check();
+            Verdict verdict = new Verifier(layout, source, spool, Shard.ALL, patience)
+                    .erasingBy(erasures)
+                    .check();
             for (Finding finding : verdict.findings()) {
                 boolean ofOwners =
                         finding.kind() == Finding.Kind.TWO_OWNERS || finding.kind() == Finding.Kind.FALSE_HANDOFF;

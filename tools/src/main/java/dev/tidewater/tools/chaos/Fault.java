@@ -52,7 +52,8 @@ enum Fault {
     KILL_EVERYTHING(Scope.EVERYTHING, 1),
     REGISTRY_AWAY(Scope.REGISTRY, 12),
     UNKNOWN_SCHEMA(Scope.REGISTRY, 12),
-    RETRY_REJECTS(Scope.REGISTRY, 12);
+    RETRY_REJECTS(Scope.REGISTRY, 12),
+    ERASE_KEYS(Scope.KEYS, 12);
 
     /// What a fault has to itself while it lasts.
     enum Scope {
@@ -67,6 +68,8 @@ enum Fault {
         WORKER_AND_STORE,
         /// Only the job `schemas` has one.
         REGISTRY,
+        /// Only the job `operators` has its keys erased.
+        KEYS,
         EVERYTHING
     }
 

@@ -75,6 +75,7 @@ record Incident(int number, Fault fault, List<String> nodes, Duration gap, Durat
             case STORE -> List.of(Wiring.STORE);
             case WORKER_AND_STORE -> List.of(workers.getFirst(), Wiring.STORE);
             case REGISTRY -> List.of("registry");
+            case KEYS -> List.of("keys");
             case EVERYTHING ->
                 Stream.concat(nodes.all().stream(), Stream.of(Wiring.STORE)).toList();
         };

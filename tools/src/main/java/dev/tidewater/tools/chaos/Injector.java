@@ -113,6 +113,7 @@ final class Injector {
             case KILL_EVERYTHING -> this::blackout;
             case REGISTRY_AWAY -> () -> ((SchemasSubject) rig.subject()).takeRegistryAway(incident.hold());
             case RETRY_REJECTS -> () -> ((SchemasSubject) rig.subject()).retryRejects(incident.hold(), rig.cluster());
+            case ERASE_KEYS -> () -> OperatorsSubject.eraseKeys(rig.cluster(), random, incident.hold());
             case UNKNOWN_SCHEMA ->
                 () -> ((SchemasSubject) rig.subject())
                         .sendGarbage(

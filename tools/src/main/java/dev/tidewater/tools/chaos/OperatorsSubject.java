@@ -3,17 +3,23 @@ package dev.tidewater.tools.chaos;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.model.KeyDigests;
 import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.node.Cluster;
+import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;
+import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.local.Blueprint;
 import dev.tidewater.testkit.workload.OperatorsJob;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
+import java.util.stream.Stream;
 
 /// The job that uses every operator of the library. At the default rate its state outgrows the workers' memory within a
 /// minute, so cells are cold all the time, and not only after a move or a takeover.
@@ -48,7 +54,7 @@ final class OperatorsSubject implements Subject {
     public Feed feed(Layout layout, long seed) {
         Random random = new Random(seed);
         return (_, dueUs, out) -> {
-            byte[] key = ("k" + random.nextInt(1 + random.nextInt(KEYS))).getBytes(UTF_8);
+            byte[] key = anyKey(random);
             int id = random.nextInt(IDS);
             byte[] value = OperatorsJob.value(dueUs / 1000 - (isOnTime(id) ? 0 : random.nextInt(MOST_LATE_MS)), id);
             if (random.nextInt(8) == 0) {
@@ -58,6 +64,23 @@ final class OperatorsSubject implements Subject {
                 sendOrder(layout.stage(0), key, value, random, out);
             }
         };
+    }
+
+    private static byte[] anyKey(Random random) {
+        return ("k" + random.nextInt(1 + random.nextInt(KEYS))).getBytes(UTF_8);
+    }
+
+    /// Has some keys erased, and lets other faults strike around that time.
+    static void eraseKeys(Cluster cluster, Random random, Duration time) {
+        KeyDigests keys = KeyDigests.of(Stream.generate(() -> anyKey(random))
+                .limit(1 + random.nextInt(KEYS / 10))
+                .toList());
+        try {
+            var _ = cluster.operator().erase(cluster.versions().store(keys), List.of());
+        } catch (UserError _) {
+            // Another fault has taken the leader or the store away. The check goes by what the lanes have.
+        }
+        Waits.sleep(time);
     }
 
     /// Some are bad, in the wrong lane, or sent twice.

@@ -84,7 +84,7 @@ final class Storm {
 
     private static String target(Incident incident) {
         return switch (incident.fault().scope) {
-            case WORKER, BROKER, STORE, REGISTRY -> incident.target();
+            case WORKER, BROKER, STORE, REGISTRY, KEYS -> incident.target();
             case MOST_WORKERS, WORKER_AND_STORE -> String.join(",", incident.nodes());
             case COORDINATORS -> "leader";
             case EVERYTHING -> "all";

@@ -51,7 +51,8 @@ final class Witness implements AutoCloseable {
         this.progress = progress;
         Layout layout = cluster.layout();
         operator = cluster.operator();
-        checker = new Checker(layout, new KafkaLogs(kafka), dir, PATIENCE);
+        checker = new Checker(
+                layout, new KafkaLogs(kafka), ref -> cluster.versions().erasure(ref), dir, PATIENCE);
         recording = Recording.in(Unchecked.get(() -> Files.createDirectories(dir.resolve("recording"))), layout);
         clients = new Clients(kafka, subject, subject.feed(layout, seed), recording, eventsPerSecond);
         half = BinSet.range(

@@ -1,6 +1,7 @@
 package dev.tidewater.tools.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.ledger.History.Span;
@@ -46,7 +47,8 @@ class CheckerTest {
 
     @BeforeEach
     void start() {
-        checker = new Checker(RUN.layout(), RUN.logs(), dir, Duration.ofMillis(200));
+        checker = new Checker(
+                RUN.layout(), RUN.logs(), ref -> fail("the run has no " + ref), dir, Duration.ofMillis(200));
     }
 
     @Test

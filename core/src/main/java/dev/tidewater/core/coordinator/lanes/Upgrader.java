@@ -76,7 +76,17 @@ public final class Upgrader {
     public CompletableFuture<JobVersion> upgrade(int number, String id, long atMs, GraphChange.Exchanges exchanges) {
         demandNext(number, atMs);
         JobVersion newest = JobVersion.newestOf(ledger.state().upgrades());
-        long fromMs = atMs == 0 ? clock.wallMs() + NOTICE_MS : atMs;
+        long erasedMs = ledger.state().upgrades().stream()
+                .filter(earlier -> earlier.ownErasure().isPresent())
+                .mapToLong(JobVersion::fromMs)
+                .reduce(0, Math::max);
+        long fromMs = atMs == 0 ? Math.max(clock.wallMs() + NOTICE_MS, erasedMs + 1) : atMs;
+        if (fromMs <= erasedMs) {
+            throw new RefusedException(
+                    RefusedException.Kind.INVALID,
+                    "keys are erased at %s, and an upgrade has to begin after that"
+                            .formatted(Instant.ofEpochMilli(erasedMs)));
+        }
         Stream<Integer> ofOverridden = ledger.state().upgrades().stream()
                 .filter(earlier -> earlier.fromMs() >= fromMs)
                 .flatMap(earlier -> earlier.newExchanges().stream())

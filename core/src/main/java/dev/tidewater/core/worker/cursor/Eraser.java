@@ -43,8 +43,6 @@ final class Eraser {
     /// The first version with a later erasure.
     private @Nullable JobVersion next;
 
-    private long nextMs = Long.MAX_VALUE;
-
     /// For that version, by what a bin has erased already.
     private final Map<Integer, Keys> keys = new HashMap<>();
 
@@ -64,11 +62,6 @@ final class Eraser {
         this.quantum = context.scheduler().quantum();
     }
 
-    /// The time of the next erasure, or [Long#MAX_VALUE]. Nothing of that time may run before it.
-    long nextMs() {
-        return nextMs;
-    }
-
     void onBinAdded(Holding holding) {
         erasedThrough =
                 Math.min(erasedThrough, CursorMembers.binOf(holding).erasing.erasedThrough());
@@ -79,7 +72,7 @@ final class Eraser {
 
     /// Must follow any change of the cursor's versions.
     void review() {
-        JobVersion first = upgrades.firstErasingAfter(erasedThrough);
+        JobVersion first = upgrades.awaitErasureAfter(erasedThrough);
         if (first == null || next == null || first.erasedThrough() != next.erasedThrough()) {
             keys.clear();
             begunBefore = 0;
@@ -87,7 +80,6 @@ final class Eraser {
             isWaiting = false;
         }
         next = first;
-        nextMs = first == null ? Long.MAX_VALUE : first.fromMs();
     }
 
     /// Has some more bins begin their searches, and returns whether any did.
@@ -138,9 +130,9 @@ final class Eraser {
 
     /// Carries out the erasures up to and including a time, for the record at `offset`. Returns whether all are done.
     boolean eraseThrough(long timeMs, long offset) {
-        while (nextMs <= timeMs) {
+        while (upgrades.erasureMs() <= timeMs) {
             Erasure.Ref target = requireNonNull(requireNonNull(next).erasure());
-            timetable.moveToJustBefore(nextMs, offset);
+            timetable.moveToJustBefore(upgrades.erasureMs(), offset);
             if (!timetable.applyDue()) {
                 return false;
             }

@@ -38,6 +38,7 @@ final class Foresight {
                 : Math.max(beforeMs, record.record().timestampMs());
         boolean mayRun = record.offset() < upgrades.announcements.nextOffset()
                 && upgrades.isLoadedThrough(atMs)
+                && atMs < upgrades.erasureMs()
                 && input.mayRunAhead(record, beforeMs, atMs, gate.clears(record.offset(), atMs));
         return mayRun ? atMs : Long.MAX_VALUE;
     }

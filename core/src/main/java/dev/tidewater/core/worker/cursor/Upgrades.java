@@ -21,6 +21,7 @@ final class Upgrades {
     private @Nullable JobVersion missing;
 
     private boolean isWaiting;
+    private long erasureMs = Long.MAX_VALUE;
     private int knownToExchanges = JobVersion.FIRST;
     private int oldestNeeded = JobVersion.FIRST;
 
@@ -95,13 +96,20 @@ final class Upgrades {
                 versions.stream().filter(version -> version.fromMs() <= timeMs).toList());
     }
 
-    /// The first version that has a later erasure than that of the version with this number, or null.
+    /// The time of the next erasure, or [Long#MAX_VALUE]. Nothing of that time may run before it.
+    long erasureMs() {
+        return erasureMs;
+    }
+
+    /// Has the cursor await the first version with a later erasure than that of a version. Returns it, or null.
     @Nullable
-    JobVersion firstErasingAfter(int number) {
-        return versions.stream()
+    JobVersion awaitErasureAfter(int number) {
+        JobVersion first = versions.stream()
                 .filter(version -> version.erasedThrough() > number)
                 .findFirst()
                 .orElse(null);
+        erasureMs = first == null ? Long.MAX_VALUE : first.fromMs();
+        return first;
     }
 
     /// Why the cursor stands still, or null.
