@@ -44,6 +44,7 @@ import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.workload.Editions;
 import dev.tidewater.sim.workload.RecordsJob;
+import dev.tidewater.sim.workload.Strands;
 import dev.tidewater.sim.workload.Traffic;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Scheduler;
@@ -255,13 +256,14 @@ public final class Restoring {
 
     private JobSpec drawSpec(int lanes, Map<String, List<Long>> bridged) {
         int exchangeLanes = dice.between(1, 3);
-        return new JobSpec(
+        JobSpec drawn = new JobSpec(
                 lanes,
                 lanes * dice.oneOf(1, 2, 3, 8),
                 exchangeLanes,
                 exchangeLanes * dice.oneOf(1, 3),
                 "secret" + dice.anyLong(),
                 bridged);
+        return Strands.of(drawn, scenario.seed());
     }
 
     /// Sends a burst to any partitions. Some records cannot be events, and some bridged ones are dated ahead.

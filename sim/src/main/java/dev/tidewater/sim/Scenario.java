@@ -8,6 +8,7 @@ import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.fault.Fault;
 import dev.tidewater.sim.fault.Sleeps;
 import dev.tidewater.sim.workload.Shapes;
+import dev.tidewater.sim.workload.Strands;
 import dev.tidewater.sim.workload.Traffic;
 import dev.tidewater.sim.workload.Workload;
 import dev.tidewater.sim.world.Dice;
@@ -173,7 +174,8 @@ public record Scenario(
         return new Scenario(seed, setup, any.workload, any.faults, any.operated, any.durationNs);
     }
 
-    private static Scenario draw(long seed, Dice dice, Workload workload) {
+    private static Scenario draw(long seed, Dice dice, Traffic traffic) {
+        Workload workload = traffic.dividedFor(seed);
         long durationNs = dice.between(3, 8) * SECOND;
         if (seed % 20 == 19) {
             durationNs *= 5; // The autopilot, and workers that come back, wait for longer than most runs last.
@@ -226,6 +228,7 @@ public record Scenario(
 
     private static Setup drawSetup(long seed, Dice dice) {
         Setup setup = Setup.draw(dice);
+        setup = Strands.areIn(seed) ? setup.withColdShare(dice.oneOf(5, 30, 60) / 100.0) : setup;
         return seed % 4 == 1 ? setup.withSummaryInterval((int) dice.scale(4, 64)) : setup;
     }
 }

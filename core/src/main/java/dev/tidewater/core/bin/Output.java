@@ -9,9 +9,11 @@ import dev.tidewater.core.wire.ByteReader;
 public final class Output {
     /// An index into the stage's channels.
     public int channel;
-    /// How many records the bin had produced for the channel before.
+    /// Its [#series] if that is a strand's other than the first, and otherwise 0.
+    public int strandSeries;
+    /// How many records the bin had produced in its series before.
     public long ordinal;
-    /// Sums up the channel's records so far, this one included. Copies of a deterministic bin agree on it.
+    /// Sums up the series' records so far, this one included. Copies of a deterministic bin agree on it.
     public int digest;
 
     /// The digest without this one.
@@ -25,6 +27,11 @@ public final class Output {
     public final Slice value = new Slice();
     /// The reason for a reject, the origin of a forward, or what [#hasHeaders].
     public final Slice note = new Slice();
+
+    /// See [dev.tidewater.core.model.Series].
+    public int series() {
+        return strandSeries == 0 ? channel : strandSeries;
+    }
 
     /// Whether its note is in the form of [dev.tidewater.api.Headers#CODEC], which unlike an origin begins with 0.
     public boolean hasHeaders() {
@@ -52,6 +59,7 @@ public final class Output {
         out.putInt(digestBefore);
         out.putLong(timeMs);
         out.putLong(offset);
+        out.putVarint(strandSeries);
         writeContent(out);
     }
 
@@ -61,6 +69,7 @@ public final class Output {
         digestBefore = in.getInt();
         timeMs = in.getLong();
         offset = in.getLong();
+        strandSeries = (int) in.getVarint();
         readContent(in);
     }
 }

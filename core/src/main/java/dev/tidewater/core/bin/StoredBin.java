@@ -16,6 +16,7 @@ import java.util.TreeMap;
 
 /// The parts of what [Bin#capture] gave.
 ///
+/// @param produced by [Stage#series], as are the digests
 /// @param forwarded for each lane that has forwarded to the bin, the offset of the last record taken
 @SuppressWarnings("ArrayRecordComponent") // It is never compared.
 public record StoredBin(
@@ -41,6 +42,9 @@ public record StoredBin(
 
     /// Says what the bin has erased. It comes after any counters, and before the other formats.
     private static final int FORMAT_WITH_ERASURE = 16;
+
+    /// Gives the counts and digests of all strands but the first, and is followed by one of the first three formats.
+    private static final int FORMAT_WITH_STRANDS = 5;
 
     /// Begins a bin, if it has counted anything.
     static void writeCounts(ByteWriter out, Counts rejects, Counts counters) {
@@ -72,6 +76,19 @@ public record StoredBin(
         }
     }
 
+    /// Comes next, if its sinks are divided among strands.
+    static void writeStrands(ByteWriter out, Stage stage, long[] produced, int[] digests) {
+        int first = stage.channels().size();
+        if (produced.length > first) {
+            out.putByte(FORMAT_WITH_STRANDS);
+            out.putVarint(produced.length - first);
+            for (int series = first; series < produced.length; series++) {
+                out.putVarint(produced[series]);
+                out.putInt(digests[series]);
+            }
+        }
+    }
+
     /// Comes next, if its stage has gained channels.
     static void writeChannelCount(ByteWriter out, Stage stage) {
         if (!stage.formerChannels().isEmpty()) {
@@ -97,6 +114,16 @@ public record StoredBin(
             hasTraces = in.getByte() != 0;
             format = in.getByte();
         }
+        long[] produced = new long[stage.series().count()];
+        int[] digests = new int[produced.length];
+        if (format == FORMAT_WITH_STRANDS) {
+            int end = stage.channels().size() + (int) in.getVarint();
+            for (int series = stage.channels().size(); series < end; series++) {
+                produced[series] = in.getVarint();
+                digests[series] = in.getInt();
+            }
+            format = in.getByte();
+        }
         List<Channel> channels = stage.formerChannels().isEmpty()
                 ? stage.channels()
                 : stage.formerChannels().getFirst();
@@ -107,8 +134,6 @@ public record StoredBin(
         if (format != FORMAT && format != FORMAT_WITH_ROWS) {
             throw new IllegalStateException("bin format " + format + " needs a newer Tidewater");
         }
-        long[] produced = new long[stage.channels().size()];
-        int[] digests = new int[produced.length];
         for (Channel each : channels) {
             int channel = stage.channels().indexOf(each);
             produced[channel] = in.getVarint();

@@ -63,6 +63,10 @@ public final class Suspect {
         return UUID.nameUUIDFromBytes(key).getMostSignificantBits();
     }
 
+    public int keyHash() {
+        return KeyHash.of(key, 0, key.length);
+    }
+
     public Failure failure() {
         return failure;
     }

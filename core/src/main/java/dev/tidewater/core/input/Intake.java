@@ -291,6 +291,11 @@ public final class Intake {
         return isApplied;
     }
 
+    /// See [BinRunner#applyOutOfTurn]. A bin takes copies in their order, since it tells repeats by that.
+    public boolean applyOutOfTurn(Bin bin, InputRecord record, long timeMs) {
+        return record.origin == null && runs(bin, record, timeMs) && runner.applyOutOfTurn(bin, record, timeMs);
+    }
+
     /// See [BinRunner#rehearse].
     public boolean rehearse(Bin bin, InputRecord record, long timeMs) {
         return !record.isOwnEvent() || runner.rehearse(bin, record, timeMs);

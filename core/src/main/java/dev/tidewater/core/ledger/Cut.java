@@ -10,9 +10,10 @@ import java.util.stream.IntStream;
 /// Where one bin's output passes from a tenure to the next.
 ///
 /// @param timeMs the logical time of the cut
-/// @param ordinals for each channel, the first record that the successor must send, unless the current checkpoint
+/// @param ordinals for each of the [dev.tidewater.core.model.Series], the first record that the successor must send,
+///     unless the current checkpoint
 ///     covers it
-/// @param digests for each channel, the digest of the records before that one, or 0 if it is not known
+/// @param digests for each series, the digest of the records before that one, or 0 if it is not known
 /// @param witnesses of later records in exchanges, which the successor sends again and must compute alike
 /// @param sinkOffsets for each sink, an offset no later than the bin's first output after the cut; empty if not known
 /// @param ceased whether its writer recorded it as it stopped, and no tenure has begun since
@@ -29,7 +30,8 @@ public record Cut(
         boolean ceased,
 
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) long rejectsFrom) {
-    /// A channel's first `count` records had this digest, and the last of them this time.
+    /// A channel's first `count` records had this digest, and the last of them this time. In a replay check, it
+    /// may name any series in place of a channel.
     public record Witness(int channel, long count, int digest, long timeMs) {}
 
     public Cut {

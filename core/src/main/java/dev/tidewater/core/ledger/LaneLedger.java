@@ -205,13 +205,13 @@ public final class LaneLedger {
         LanePlace place = resizing == null ? null : resizing.placeFor(lane);
         origin = place == null ? first : first.goingOnAt(place);
         statuses = new Statuses(stage.binsPerLane(), new BinStatus(0, origin, origin));
-        int channels = stage.channels().size();
-        firstCut = new Cut(0, Collections.nCopies(channels, 0L), Collections.nCopies(channels, 0));
+        int series = stage.series().count();
+        firstCut = new Cut(0, Collections.nCopies(series, 0L), Collections.nCopies(series, 0));
         cuts = new Cuts(statuses.size(), firstCut);
         origins = new CutOrigins(statuses.size());
         exchangeCuts = new ExchangeCuts(stage.channels());
-        marks = new Marks(statuses.size(), channels);
-        looseCounts = Marks.fit(stage) ? null : new Marks(statuses.size(), channels);
+        marks = new Marks(statuses.size(), stage.series());
+        looseCounts = Marks.fit(stage) ? null : new Marks(statuses.size(), stage.series());
         transfers = new Transfers(statuses.size());
     }
 

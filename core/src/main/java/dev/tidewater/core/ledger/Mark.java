@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Series;
 import dev.tidewater.core.wire.ByteReader;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -16,6 +17,9 @@ import java.util.Map;
 ///
 /// @param packed the [Progress] of those bins that have got further since their last mark
 public record Mark(BinSet bins, Place place, String packed) {
+    /// A count's channel is packed in so many bits, below its strand.
+    private static final int CHANNEL_BITS = 16;
+
     /// Where a takeover's reading may begin.
     ///
     /// @param offset the first record of the lane that the bins had not applied in full
@@ -46,13 +50,21 @@ public record Mark(BinSet bins, Place place, String packed) {
         }
     }
 
-    /// A channel's first `records` are acknowledged, and have this digest.
-    public record Count(int channel, long records, int digest) {}
+    /// A strand's first `records` in a channel are acknowledged, and have this digest.
+    public record Count(int channel, int strand, long records, int digest) {
+        public Count(int channel, long records, int digest) {
+            this(channel, 0, records, digest);
+        }
+
+        public static Count of(Series all, int series, long records, int digest) {
+            return new Count(all.channel(series), all.strand(series), records, digest);
+        }
+    }
 
     /// One bin's part of a mark.
     ///
     /// @param timeMs no earlier than any output that the counts cover
-    /// @param counts of the channels that have had more output
+    /// @param counts of the series that have had more output
     public record Progress(int bin, long timeMs, List<Count> counts) {}
 
     /// Packs the progress, which is in ascending order of bins.
@@ -67,7 +79,7 @@ public record Mark(BinSet bins, Place place, String packed) {
             out.putVarint(latestMs - each.timeMs());
             out.putVarint(each.counts().size());
             for (Count count : each.counts()) {
-                out.putVarint(count.channel());
+                out.putVarint((long) count.strand() << CHANNEL_BITS | count.channel());
                 out.putVarint(count.records());
                 out.putInt(count.digest());
             }
@@ -85,7 +97,12 @@ public record Mark(BinSet bins, Place place, String packed) {
             long timeMs = latestMs - in.getVarint();
             List<Count> counts = new ArrayList<>();
             for (long left = in.getVarint(); left > 0; left--) {
-                counts.add(new Count((int) in.getVarint(), in.getVarint(), in.getInt()));
+                long series = in.getVarint();
+                counts.add(new Count(
+                        (int) (series % (1 << CHANNEL_BITS)),
+                        (int) (series >>> CHANNEL_BITS),
+                        in.getVarint(),
+                        in.getInt()));
             }
             progress.add(new Progress(bin, timeMs, counts));
         }

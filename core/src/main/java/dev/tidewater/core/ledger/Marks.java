@@ -3,6 +3,7 @@ package dev.tidewater.core.ledger;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.model.Series;
 import dev.tidewater.core.model.Stage;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,28 +15,37 @@ import org.jspecify.annotations.Nullable;
 
 /// What a lane's [Mark]s add up to. That stays true when the tenures that recorded them have ended.
 public final class Marks {
-    /// A summary holds a count for each bin and channel of its lane, and has to fit in a record.
+    /// A summary holds a count for each bin and series of its lane, and has to fit in a record.
     private static final int MOST_COUNTS = 1 << 18;
 
-    private final int channels;
+    private final Series all;
+    /// How many those are.
+    private final int width;
+
     private final Mark.@Nullable Place[] places;
     private final long[] timesMs;
-    /// By bin and then by channel.
+    /// By bin and then by series.
     private final long[] records;
 
     private final int[] digests;
 
-    Marks(int bins, int channels) {
-        this.channels = channels;
+    Marks(int bins, Series all) {
+        this.all = all;
+        this.width = all.count();
         this.places = new Mark.Place[bins];
         this.timesMs = new long[bins];
-        this.records = new long[bins * channels];
-        this.digests = new int[bins * channels];
+        this.records = new long[bins * width];
+        this.digests = new int[bins * width];
     }
 
     /// Whether a stage's lanes are small enough to have marks.
     public static boolean fit(Stage stage) {
-        return (long) stage.binsPerLane() * stage.channels().size() <= MOST_COUNTS;
+        return (long) stage.binsPerLane() * stage.series().count() <= MOST_COUNTS;
+    }
+
+    /// Those that it counts in each bin.
+    public Series series() {
+        return all;
     }
 
     /// That of the bin's latest mark, or null if it has none.
@@ -69,21 +79,21 @@ public final class Marks {
         return timesMs[bin];
     }
 
-    /// How many of the bin's records in a channel are known to be acknowledged.
-    public long records(int bin, int channel) {
-        return records[bin * channels + channel];
+    /// How many of the bin's records in a series are known to be acknowledged.
+    public long records(int bin, int series) {
+        return records[bin * width + series];
     }
 
-    public int digest(int bin, int channel) {
-        return digests[bin * channels + channel];
+    public int digest(int bin, int series) {
+        return digests[bin * width + series];
     }
 
     /// The bin's counts and digests.
     public Cut cut(int bin) {
-        Long[] counts = new Long[channels];
-        Integer[] known = new Integer[channels];
-        Arrays.setAll(counts, channel -> records(bin, channel));
-        Arrays.setAll(known, channel -> digest(bin, channel));
+        Long[] counts = new Long[width];
+        Integer[] known = new Integer[width];
+        Arrays.setAll(counts, series -> records(bin, series));
+        Arrays.setAll(known, series -> digest(bin, series));
         return new Cut(timeMs(bin), Arrays.asList(counts), Arrays.asList(known));
     }
 
@@ -93,8 +103,8 @@ public final class Marks {
             if (valid.contains(progress.bin())) {
                 timesMs[progress.bin()] = progress.timeMs();
                 for (Mark.Count count : progress.counts()) {
-                    records[progress.bin() * channels + count.channel()] = count.records();
-                    digests[progress.bin() * channels + count.channel()] = count.digest();
+                    records[progress.bin() * width + all.of(count.channel(), count.strand())] = count.records();
+                    digests[progress.bin() * width + all.of(count.channel(), count.strand())] = count.digest();
                 }
             }
         }
@@ -103,8 +113,8 @@ public final class Marks {
     void forget(int bin) {
         places[bin] = null;
         timesMs[bin] = 0;
-        Arrays.fill(records, bin * channels, (bin + 1) * channels, 0);
-        Arrays.fill(digests, bin * channels, (bin + 1) * channels, 0);
+        Arrays.fill(records, bin * width, (bin + 1) * width, 0);
+        Arrays.fill(digests, bin * width, (bin + 1) * width, 0);
     }
 
     /// The fewest marks that add up to the same.
@@ -126,9 +136,9 @@ public final class Marks {
         return new Mark.Progress(
                 bin,
                 timesMs[bin],
-                IntStream.range(0, channels)
-                        .filter(channel -> records(bin, channel) > 0)
-                        .mapToObj(channel -> new Mark.Count(channel, records(bin, channel), digest(bin, channel)))
+                IntStream.range(0, width)
+                        .filter(series -> records(bin, series) > 0)
+                        .mapToObj(series -> Mark.Count.of(all, series, records(bin, series), digest(bin, series)))
                         .toList());
     }
 

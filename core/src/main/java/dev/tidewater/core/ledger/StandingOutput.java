@@ -2,6 +2,7 @@ package dev.tidewater.core.ledger;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidewater.api.guard.InputId;
+import dev.tidewater.core.model.Stage;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /// doubted or passed over, so it may reject no input that has succeeded.
 ///
 /// @param afterGeneration output of this generation and earlier ones may have been abandoned before
-/// @param lost for each sink, how many records its bins are known to have sent, if it has gone back
+/// @param lost for each sink, how many records its bins are known to have sent, if it has gone back. They go
+///     by the [Stage#strandNumber] that each would have in lane 0.
 /// @param uncounted null unless output has been lost, some of which no mark may have counted
 public record StandingOutput(
         int afterGeneration,
@@ -29,7 +31,7 @@ public record StandingOutput(
     public static StandingOutput of(
             LaneLedger ledger,
             @Nullable Rollback last,
-            int sinks,
+            Stage stage,
             IntPredicate hasGoneBack,
             OptionalLong lostThroughMs) {
         StandingOutput earlier = last == null ? null : last.standing();
@@ -37,8 +39,9 @@ public record StandingOutput(
                 earlier != null ? earlier : new StandingOutput(last == null ? 0 : last.generation(), List.of(), null);
         return new StandingOutput(
                 known.afterGeneration,
-                IntStream.range(0, sinks)
-                        .mapToObj(sink -> hasGoneBack.test(sink) ? known.withMarks(ledger, sink) : known.lostIn(sink))
+                IntStream.range(0, stage.series().sinks())
+                        .mapToObj(sink ->
+                                hasGoneBack.test(sink) ? known.withMarks(ledger, stage, sink) : known.lostIn(sink))
                         .toList(),
                 lostThroughMs.isPresent() ? known.through(lostThroughMs.getAsLong(), ledger) : known.uncounted);
     }
@@ -58,11 +61,16 @@ public record StandingOutput(
         return uncounted != null && input.timeMs() <= uncounted.throughMs && !uncounted.stuck.contains(input);
     }
 
-    private Map<Integer, Long> withMarks(LaneLedger ledger, int sink) {
+    private Map<Integer, Long> withMarks(LaneLedger ledger, Stage stage, int sink) {
         Map<Integer, Long> counts = new TreeMap<>(lostIn(sink));
-        ledger.all().stream()
-                .filter(bin -> ledger.marks().records(bin, sink) > 0)
-                .forEach(bin -> counts.merge(bin, ledger.marks().records(bin, sink), Math::max));
+        stage.series()
+                .in(sink)
+                .forEach(series -> ledger.all().stream()
+                        .filter(bin -> ledger.marks().records(bin, series) > 0)
+                        .forEach(bin -> counts.merge(
+                                stage.strandNumber(0, bin, stage.series().strand(series)),
+                                ledger.marks().records(bin, series),
+                                Math::max)));
         return counts;
     }
 

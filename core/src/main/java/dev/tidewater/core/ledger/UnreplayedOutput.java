@@ -64,7 +64,7 @@ public record UnreplayedOutput(
         if (at == null || at.stage() != stage.index() || !own.includes(record.offset(), at)) {
             return false;
         }
-        int bin = at.bin() - stage.binNumber(lane.index(), 0);
+        int bin = stage.binNamedBy(at.bin(), lane.index());
         return bin >= 0 && bin < stage.binsPerLane() && at.timeMs() >= reachedMs(bin);
     }
 

@@ -101,11 +101,11 @@ public record Widening(Stage stage) {
     }
 
     private Cut of(Cut old) {
-        List<Channel> then = stage.channelsWhenThereWere(old.ordinals().size());
+        List<Channel> then = channelsOf(old.ordinals());
         return new Cut(
                 old.timeMs(),
-                byChannel(old.ordinals(), 0L),
-                byChannel(old.digests(), 0),
+                bySeries(old.ordinals(), 0L),
+                bySeries(old.digests(), 0),
                 each(
                         old.witnesses(),
                         seen -> new Cut.Witness(
@@ -174,13 +174,22 @@ public record Widening(Stage stage) {
                 .toList();
     }
 
-    private <T> List<T> byChannel(List<T> old, T ofNewChannel) {
-        List<Channel> then = stage.channelsWhenThereWere(old.size());
-        return then.equals(stage.channels())
-                ? old
-                : each(
-                        stage.channels(),
-                        channel -> then.contains(channel) ? old.get(then.indexOf(channel)) : ofNewChannel);
+    private List<Channel> channelsOf(List<?> bySeries) {
+        return stage.channelsWhenThereWere(
+                stage.seriesWhenThereWere(bySeries.size()).channels());
+    }
+
+    private <T> List<T> bySeries(List<T> old, T ofNewSeries) {
+        List<Channel> then = channelsOf(old);
+        if (then.equals(stage.channels())) {
+            return old;
+        }
+        Stream<T> ofChannels = stage.channels().stream()
+                .map(channel -> then.contains(channel) ? old.get(then.indexOf(channel)) : ofNewSeries);
+        Stream<T> ofStrands = Stream.concat(old.stream().skip(then.size()), Stream.generate(() -> ofNewSeries));
+        return Stream.concat(ofChannels, ofStrands)
+                .limit(stage.series().count())
+                .toList();
     }
 
     private int channel(List<Channel> then, int old) {

@@ -43,14 +43,16 @@ public record OutputCount(
         int incarnation = layout.spec().incarnation();
         for (LaneId lane : layout.lanes()) {
             Stage stage = layout.stage(lane.stage());
-            for (Partition sink : stage.sinks(lane.index())) {
+            List<Partition> sinks = stage.sinks(lane.index());
+            for (int series : stage.series().inSinks().toArray()) {
+                Partition sink = sinks.get(stage.series().channel(series));
                 for (int bin = 0; stage.kind() != Stage.Kind.BRIDGE && bin < stage.binsPerLane(); bin++) {
                     counts.add(new OutputCount(
                             sink.topic(),
                             sink.index(),
                             incarnation,
                             stage.index(),
-                            stage.binNumber(lane.index(), bin),
+                            stage.strandNumber(lane.index(), bin, stage.series().strand(series)),
                             0,
                             FOR_GOOD,
                             0,

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /// @param restoration null unless the job was started from a savepoint
 /// @param loadedBefore for each keyed table that is loaded first, where its partitions ended at the creation
 /// @param historyEnds the same for each bridged topic that the job did not take over; empty before the sixth format
+/// @param strands how many a source's stage has in all if it has fewer bins, or 0 if no bin is divided. See [Series].
 public record JobSpec(
         int lanes,
         int bins,
@@ -50,7 +51,9 @@ public record JobSpec(
         Map<String, List<Long>> loadedBefore,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        Map<String, List<Long>> historyEnds) {
+        Map<String, List<Long>> historyEnds,
+
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int strands) {
     /// The `trialEvents` that 0.4.0 gave each job.
     public static final int TRIAL_EVENTS = 100_000;
 
@@ -75,7 +78,8 @@ public record JobSpec(
                 List.of(),
                 null,
                 Map.of(),
-                Map.of());
+                Map.of(),
+                0);
     }
     /// For a new job.
     public JobSpec(
@@ -130,7 +134,8 @@ public record JobSpec(
                 othersTopics,
                 restoration,
                 loadedBefore,
-                historyEnds);
+                historyEnds,
+                strands);
     }
 
     public JobSpec after(Migration done) {
@@ -147,7 +152,8 @@ public record JobSpec(
                 othersTopics,
                 restoration,
                 loadedBefore,
-                historyEnds);
+                historyEnds,
+                strands);
     }
 
     public JobSpec withOthersTopics(List<String> topics) {
@@ -164,7 +170,8 @@ public record JobSpec(
                 topics,
                 restoration,
                 loadedBefore,
-                historyEnds);
+                historyEnds,
+                strands);
     }
 
     public JobSpec loading(Map<String, List<Long>> ends) {
@@ -181,7 +188,8 @@ public record JobSpec(
                 othersTopics,
                 restoration,
                 ends,
-                historyEnds);
+                historyEnds,
+                strands);
     }
 
     public JobSpec withHistoryEnds(Map<String, List<Long>> ends) {
@@ -198,7 +206,31 @@ public record JobSpec(
                 othersTopics,
                 restoration,
                 loadedBefore,
-                ends);
+                ends,
+                strands);
+    }
+
+    public JobSpec withStrands(int inAll) {
+        return new JobSpec(
+                lanes,
+                bins,
+                exchangeLanes,
+                exchangeBins,
+                secret,
+                startOffsets,
+                format,
+                trialEvents,
+                migration,
+                othersTopics,
+                restoration,
+                loadedBefore,
+                historyEnds,
+                inAll);
+    }
+
+    /// In a source's stage.
+    public int strandsPerBin() {
+        return Math.max(1, strands / (lanes * Math.ceilDiv(bins, lanes)));
     }
 
     /// A bridged partition's records before this offset are older than the job.
@@ -225,7 +257,8 @@ public record JobSpec(
                 othersTopics,
                 start,
                 loadedBefore,
-                historyEnds);
+                historyEnds,
+                strands);
     }
 
     /// The time of the savepoint that the job was restored from, or 0. A resize does not change it.

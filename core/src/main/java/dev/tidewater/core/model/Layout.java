@@ -91,7 +91,8 @@ public final class Layout {
                 channels.getLast(),
                 channels.subList(0, channels.size() - 1),
                 wired.since() > 0 && (resizing == null || !resizing.places().containsKey(index)),
-                spec.inheritance().annexes().get(topic));
+                spec.inheritance().annexes().get(topic),
+                wired.kind() == Wiring.Kind.SOURCE ? spec.strandsPerBin() : 1);
     }
 
     /// A stage's channels as of a revision. New sinks follow the old ones, and new exchanges follow all else.

@@ -52,7 +52,8 @@ public record Reuse(List<From> losses) {
                 spec.othersTopics(),
                 restoration == null ? null : cut(topic, restoration),
                 cutEnds(topic, spec.loadedBefore()),
-                cutEnds(topic, spec.historyEnds()));
+                cutEnds(topic, spec.historyEnds()),
+                spec.strands());
     }
 
     /// It leaves [Restoration.Inheritance#offsets] alone. They only give the lanes their first checkpoints, which an

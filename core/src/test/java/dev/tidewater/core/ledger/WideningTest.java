@@ -38,18 +38,36 @@ class WideningTest {
     private static final List<Long> TWO_SINKS = List.of(70L, 71L);
     private static final List<Long> THREE_SINKS = List.of(70L, 71L, 0L);
 
-    private final Widening widening = new Widening(new Stage(
-            0,
-            Stage.Kind.SOURCE,
-            "in",
-            0,
-            1,
-            8,
-            1,
-            List.of(REJECTS, OUT, NEW_SINK, EXCHANGE, FORWARDS, new Channel.Exchange(2)),
-            List.of(List.of(REJECTS, OUT, EXCHANGE, FORWARDS), List.of(REJECTS, OUT, NEW_SINK, EXCHANGE, FORWARDS)),
-            false,
-            null));
+    private final Widening widening = withStrands(1);
+
+    private static Widening withStrands(int strands) {
+        return new Widening(new Stage(
+                0,
+                Stage.Kind.SOURCE,
+                "in",
+                0,
+                1,
+                8,
+                1,
+                List.of(REJECTS, OUT, NEW_SINK, EXCHANGE, FORWARDS, new Channel.Exchange(2)),
+                List.of(List.of(REJECTS, OUT, EXCHANGE, FORWARDS), List.of(REJECTS, OUT, NEW_SINK, EXCHANGE, FORWARDS)),
+                false,
+                null,
+                strands));
+    }
+
+    @Test
+    void aCutKeepsEachStrandsCountAndANewSinksStrandsHaveNone() {
+        List<Cut> old = cut(List.of(10L, 11L, 12L, 13L, 31L, 32L), List.of(20, 21, 22, 23, 41, 42), 2, TWO_SINKS);
+        List<Cut> now = cut(
+                List.of(10L, 11L, 0L, 12L, 13L, 0L, 31L, 32L, 0L, 0L),
+                List.of(20, 21, 0, 22, 23, 0, 41, 42, 0, 0),
+                3,
+                THREE_SINKS);
+
+        assertThat(withStrands(3).of(new Ceased(4, BIN, old))).isEqualTo(new Ceased(4, BIN, now));
+        assertThat(withStrands(3).of(new Ceased(4, BIN, now))).isEqualTo(new Ceased(4, BIN, now));
+    }
 
     @Test
     void aCutKeepsEachCountWithItsChannel() {

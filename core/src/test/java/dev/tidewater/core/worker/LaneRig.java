@@ -67,8 +67,12 @@ public final class LaneRig {
     }
 
     public LaneRig(Job job, int bins, long agendaBytes, Rewinds rewinds) {
+        this(job, new JobSpec(1, bins, 1, 1, "secret", Map.of()), agendaBytes, rewinds);
+    }
+
+    LaneRig(Job job, JobSpec spec, long agendaBytes, Rewinds rewinds) {
         this.rewinds = rewinds;
-        layout = new Layout(Flow.graphOf(job, Map.of()), new JobSpec(1, bins, 1, 1, "secret", Map.of()));
+        layout = new Layout(Flow.graphOf(job, Map.of()), spec);
         Clock clock = stub(Clock.class, _ -> nowMs);
         MemoryLog.Topics topics = new MemoryLog.Topics();
         events = topics.of(layout.stage(0).partition(0));

@@ -55,7 +55,7 @@ public final class AgreedTimeHolds implements Invariant {
 
     @Override
     public void onOutput(Sent output) {
-        lastOutputMs.put(output.bin(), output.position().timeMs());
+        lastOutputMs.merge(output.bin(), output.position().timeMs(), Math::max);
         if (output.position().timeMs() < lastCutMs.getOrDefault(output.bin(), 0L)) {
             throw broken(output + " lies before the cut at " + lastCutMs.get(output.bin()));
         }

@@ -17,7 +17,7 @@ import java.util.Set;
 /// A cut says what the sinks hold: no output lies after its time, and its ordinals count each sink's records. They may
 /// be too low only from a scan that says so, until the next one, and never where the ledger calls them exact.
 public final class CutsAreTrue implements Invariant {
-    private record Stream(Bin bin, int sink) {}
+    private record Stream(Bin bin, int series) {}
 
     private final Layout layout;
     private final Ledgers ledgers;
@@ -31,7 +31,7 @@ public final class CutsAreTrue implements Invariant {
 
     @Override
     public void onOutput(Sent output) {
-        last.put(new Stream(output.bin(), output.channel()), output.position());
+        last.put(new Stream(output.bin(), output.series()), output.position());
     }
 
     @Override
@@ -52,28 +52,32 @@ public final class CutsAreTrue implements Invariant {
     /// A handoff that is on time cuts between two milliseconds. A bridge has no handoff record to do that by.
     private void checkAgreed(Bin bin, LedgerRecord.Released released) {
         LaneLedger ledger = ledgers.of(bin.lane());
-        for (int sink = 0; sink < ledger.fenceOffsets().size(); sink++) {
-            OutputPosition position = last.get(new Stream(bin, sink));
+        for (int series : seriesInSinks(bin)) {
+            OutputPosition position = last.get(new Stream(bin, series));
             if (position != null
                     && position.generation() == released.generation()
                     && position.timeMs() == released.agreedMs()
                     && ledger.lastCut(bin.index()).timeMs() == released.agreedMs()) {
-                throw broken(bin + " was released as agreed, but its sink " + sink + " ends with " + position);
+                throw broken(bin + " was released as agreed, but its series " + series + " ends with " + position);
             }
         }
+    }
+
+    private int[] seriesInSinks(Bin bin) {
+        return layout.stage(bin.lane().stage()).series().inSinks().toArray();
     }
 
     private void check(Bin bin) {
         boolean isCalledExact = ledgers.of(bin.lane()).origins().isExact(bin.index());
         Cut cut = ledgers.of(bin.lane()).lastCut(bin.index());
-        for (int sink = 0; sink < ledgers.of(bin.lane()).fenceOffsets().size(); sink++) {
-            OutputPosition position = last.get(new Stream(bin, sink));
+        for (int series : seriesInSinks(bin)) {
+            OutputPosition position = last.get(new Stream(bin, series));
             long missing = (position == null ? 0 : position.ordinal() + 1)
-                    - cut.ordinals().get(sink);
+                    - cut.ordinals().get(series);
             if (missing < 0
                     || (missing > 0 && (isCalledExact || !undercounted.contains(bin)))
                     || (position != null && position.timeMs() > cut.timeMs())) {
-                throw broken(bin + " has " + cut + ", but its sink " + sink + " ends with " + position);
+                throw broken(bin + " has " + cut + ", but its series " + series + " ends with " + position);
             }
         }
     }

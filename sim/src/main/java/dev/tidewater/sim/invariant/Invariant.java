@@ -21,7 +21,8 @@ public interface Invariant {
     /// A record that has reached a sink.
     ///
     /// @param channel the sink's index among its stage's channels
-    record Sent(Bin bin, int channel, OutputPosition position, SimPartition partition, Stored record) {
+    /// @param series see [dev.tidewater.core.model.Series]
+    record Sent(Bin bin, int channel, int series, OutputPosition position, SimPartition partition, Stored record) {
         @Override
         public String toString() {
             return "%s@%d by #%d with %s".formatted(partition, record.offset(), record.producer(), position);

@@ -107,9 +107,12 @@ public final class Ledgers {
         OutputPosition position =
                 OutputPosition.read(Slice.of(stored.payload().headers().get(OutputPosition.HEADER)));
         Stage stage = layout.stage(position.stage());
-        int lane = position.bin() / stage.binsPerLane();
-        Invariant.Bin bin = new Invariant.Bin(new LaneId(stage.index(), lane), position.bin() % stage.binsPerLane());
-        Invariant.Sent output = new Invariant.Sent(bin, stage.sinks(lane).indexOf(sink.name()), position, sink, stored);
+        int number = stage.binNamedBy(position.bin());
+        int lane = number / stage.binsPerLane();
+        Invariant.Bin bin = new Invariant.Bin(new LaneId(stage.index(), lane), number % stage.binsPerLane());
+        int channel = stage.sinks(lane).indexOf(sink.name());
+        int series = stage.series().of(channel, stage.strandNamedBy(position.bin()));
+        Invariant.Sent output = new Invariant.Sent(bin, channel, series, position, sink, stored);
         scheduler.note(() -> "output " + output);
         watchers.forEach(watcher -> watcher.onOutput(output));
     }

@@ -12,7 +12,7 @@ import java.util.Map;
 
 /// The sinks hold all that a mark counts, with its digest and by its time, and nothing later lies before its offsets.
 public final class MarksAreTrue implements Invariant {
-    private record Stream(Bin bin, int sink) {}
+    private record Stream(Bin bin, int series) {}
 
     private final Ledgers ledgers;
     private final Map<Stream, List<Sent>> outputs = new HashMap<>();
@@ -23,7 +23,7 @@ public final class MarksAreTrue implements Invariant {
 
     @Override
     public void onOutput(Sent output) {
-        outputs.computeIfAbsent(new Stream(output.bin(), output.channel()), _ -> new ArrayList<>())
+        outputs.computeIfAbsent(new Stream(output.bin(), output.series()), _ -> new ArrayList<>())
                 .add(output);
         check(output.bin());
     }
@@ -38,15 +38,19 @@ public final class MarksAreTrue implements Invariant {
     private void check(Bin bin) {
         Marks marks = ledgers.of(bin.lane()).marks();
         Mark.Place place = marks.place(bin.index());
-        for (int sink = 0; place != null && sink < place.sinkOffsets().size(); sink++) {
-            List<Sent> sent = outputs.getOrDefault(new Stream(bin, sink), List.of());
-            int count = Math.toIntExact(marks.records(bin.index(), sink));
+        if (place == null) {
+            return;
+        }
+        for (int series : marks.series().inSinks().toArray()) {
+            int sink = marks.series().channel(series);
+            List<Sent> sent = outputs.getOrDefault(new Stream(bin, series), List.of());
+            int count = Math.toIntExact(marks.records(bin.index(), series));
             if (count > sent.size()) {
-                throw broken(
-                        "%s is marked at %d records, but its sink %d has %d".formatted(bin, count, sink, sent.size()));
+                throw broken("%s is marked at %d records, but its series %d has %d"
+                        .formatted(bin, count, series, sent.size()));
             }
             if (count > 0
-                    && (sent.get(count - 1).position().digest() != marks.digest(bin.index(), sink)
+                    && (sent.get(count - 1).position().digest() != marks.digest(bin.index(), series)
                             || sent.get(count - 1).position().timeMs() > marks.timeMs(bin.index()))) {
                 throw broken("the mark of " + bin + " does not end with " + sent.get(count - 1));
             }

@@ -4,9 +4,9 @@ import dev.tidewater.core.wire.OutputPosition;
 import java.util.HashMap;
 import java.util.Map;
 
-/// Each bin's output, in each sink, is gap-free, duplicate-free and in strict position order.
+/// Each strand's output, in each sink, is gap-free, duplicate-free and in strict position order.
 public final class OutputHasNoGapOrRepeat implements Invariant {
-    private record Stream(Bin bin, int channel) {}
+    private record Stream(Bin bin, int series) {}
 
     private final Map<Stream, OutputPosition> last = new HashMap<>();
 
@@ -16,7 +16,7 @@ public final class OutputHasNoGapOrRepeat implements Invariant {
             throw broken(output + " is in a partition that " + output.bin() + " does not write to");
         }
         OutputPosition position = output.position();
-        OutputPosition before = last.put(new Stream(output.bin(), output.channel()), position);
+        OutputPosition before = last.put(new Stream(output.bin(), output.series()), position);
         boolean follows = before == null
                 ? position.ordinal() == 0
                 : position.ordinal() == before.ordinal() + 1

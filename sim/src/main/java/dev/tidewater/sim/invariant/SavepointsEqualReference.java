@@ -10,6 +10,8 @@ import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Series;
+import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.savepoint.BinCounts;
 import dev.tidewater.core.savepoint.Item;
 import dev.tidewater.core.savepoint.SavedJob;
@@ -236,11 +238,15 @@ public final class SavepointsEqualReference implements Invariant {
     }
 
     /// A sink that was added after the savepoint had had nothing.
-    private static long countFor(Sent output, SavedJob job, BinCounts bin) {
+    private long countFor(Sent output, SavedJob job, BinCounts bin) {
         int channel = job.stage(output.bin().lane().stage())
                 .channels()
                 .indexOf(output.partition().name().topic());
-        return channel < 0 ? 0 : bin.produced().get(channel);
+        Stage stage = layout.stage(output.bin().lane().stage());
+        Series then = stage.seriesWhenThereWere(bin.produced().size());
+        return channel < 0
+                ? 0
+                : bin.produced().get(then.of(channel, stage.series().strand(output.series())));
     }
 
     private void checkOutput(SavedJob job, Map<Bin, BinCounts> counts) {

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
 /// A bin's tenures tile its time with no gap and no overlap, and anyone can read them in the ledger: generations
@@ -36,10 +35,10 @@ public final class TenuresTile implements Invariant {
     /// The same at the start of each tenure whose release covered only the sinks.
     private final Map<Released, Set<Integer>> knownToOpenReleases = new HashMap<>();
 
-    private final ToIntFunction<LaneId> sinksOf;
+    private final Layout layout;
 
     public TenuresTile(Layout layout) {
-        sinksOf = lane -> layout.stage(lane.stage()).sinks(lane.index()).size();
+        this.layout = layout;
     }
 
     @Override
@@ -82,7 +81,8 @@ public final class TenuresTile implements Invariant {
         Cut cut = cutOf(bin, named, theirCuts);
         Cut before = cuts.put(bin, cut);
         if (before != null) {
-            demandOrder(bin, before, cut, sinksOf.applyAsInt(bin.lane()));
+            demandOrder(
+                    bin, before, cut, layout.stage(bin.lane().stage()).series().inSinks());
         }
         if (!sinksOnly) {
             noteWhole(bin, generation, cut);
@@ -110,15 +110,14 @@ public final class TenuresTile implements Invariant {
     private void demandWholeOrder(Bin bin, int earlier, Cut before, int later, Cut after) {
         Set<Integer> known = knownToOpenReleases.get(new Released(bin, later));
         if (known == null || known.contains(earlier)) {
-            demandOrder(bin, before, after, after.ordinals().size());
+            demandOrder(bin, before, after, IntStream.range(0, after.ordinals().size()));
         }
     }
 
-    private void demandOrder(Bin bin, Cut before, Cut after, int channels) {
+    private void demandOrder(Bin bin, Cut before, Cut after, IntStream series) {
         if (after.timeMs() < before.timeMs()
-                || IntStream.range(0, channels)
-                        .anyMatch(channel -> after.ordinals().get(channel)
-                                < before.ordinals().get(channel))) {
+                || series.anyMatch(
+                        each -> after.ordinals().get(each) < before.ordinals().get(each))) {
             throw broken(bin + " went back from " + before + " to " + after);
         }
     }

@@ -105,19 +105,26 @@ public final class Counting implements Workload {
     private int partitions;
 
     public Counting(Dice dice, int fewestLanes) {
+        this(dice, fewestLanes, 0);
+    }
+
+    /// @param seed says whether it has [Strands]
+    public Counting(Dice dice, int fewestLanes, long seed) {
         int lanes = dice.between(fewestLanes, 3);
         partitions = lanes;
         bridgedPartitions = dice.between(1, 2);
         layout = new Layout(
                 Flow.graphOf(new CountingJob(), Map.of()),
-                new JobSpec(
-                        lanes,
-                        lanes * dice.oneOf(1, 4),
-                        1,
-                        3,
-                        "secret",
-                        Map.of(BRIDGED, Collections.nCopies(bridgedPartitions, 0L)),
-                        dice.oneOf(Formats.FIRST, Formats.NEWEST, Formats.SECOND, Formats.NEWEST)));
+                Strands.of(
+                        new JobSpec(
+                                lanes,
+                                lanes * dice.oneOf(1, 4),
+                                1,
+                                3,
+                                "secret",
+                                Map.of(BRIDGED, Collections.nCopies(bridgedPartitions, 0L)),
+                                dice.oneOf(Formats.FIRST, Formats.NEWEST, Formats.SECOND, Formats.NEWEST)),
+                        seed));
     }
 
     @Override

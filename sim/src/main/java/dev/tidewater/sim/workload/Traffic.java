@@ -114,6 +114,15 @@ public record Traffic(Layout layout, Values values, int keys, int perSecond, dou
                 .ofNewJob(Map.of());
     }
 
+    /// The same for a new job with strands, if the seed has [Strands].
+    public Traffic dividedFor(long seed) {
+        if (!Strands.areIn(seed)) {
+            return this;
+        }
+        JobSpec spec = Strands.of(ofNewJob(layout.spec().loadedBefore()).layout.spec(), seed);
+        return new Traffic(new Layout(layout.graph(), spec), values, keys, perSecond, oddShare, lullShare);
+    }
+
     private Traffic ofNewJob(Map<String, List<Long>> loaded) {
         JobSpec drawn = layout.spec();
         JobSpec spec = new JobSpec(

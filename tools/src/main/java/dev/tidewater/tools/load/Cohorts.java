@@ -3,6 +3,7 @@ package dev.tidewater.tools.load;
 import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.tools.Shard;
 import dev.tidewater.tools.verify.Ledgers;
@@ -10,6 +11,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /// Sorts scores by what has happened to their bins, so that the many keys that stayed cannot hide the few that moved.
@@ -29,12 +31,15 @@ public record Cohorts(List<Integer> generations, BitSet watched) {
         Integer[] generations = new Integer[ledgers.layout().stage(0).lanes()];
         Arrays.fill(generations, 0);
         BitSet watched = new BitSet();
+        Stage stage = ledgers.layout().stage(0);
         for (int lane : shard.lanes(generations.length)) {
             History history = ledgers.history(new LaneId(0, lane));
             generations[lane] = history.ledger().generation();
             history.tenures().stream()
                     .filter(span -> span.ending() == null && watchedWorkers.contains(span.worker()))
-                    .forEach(span -> watched.set(span.bin()));
+                    .flatMapToInt(span -> IntStream.range(0, stage.strands())
+                            .map(strand -> stage.strandNumber(0, span.bin(), strand)))
+                    .forEach(watched::set);
         }
         return new Cohorts(List.of(generations), watched);
     }

@@ -12,6 +12,16 @@ final class Homes {
         return Utils.toPositive(Utils.murmur2(key)) % lanes;
     }
 
+    /// The strand of its bin that numbers a sink's records with this key. It goes by the ranges that the bins would
+    /// have if there were one for each strand.
+    static int strand(Stage stage, int sink, byte @Nullable [] key) {
+        if (key == null || !stage.series().isDivided(sink)) {
+            return 0;
+        }
+        long range = ((long) Utils.toPositive(Utils.murmur2(key)) * stage.binsPerLane() * stage.strands()) >>> 31;
+        return (int) (range % stage.strands());
+    }
+
     /// The bin of a lane that answers for a record with this key.
     static int bin(Stage stage, int lane, byte @Nullable [] key) {
         if (key == null || key.length == 0 || stage.kind() == Stage.Kind.BRIDGE) {

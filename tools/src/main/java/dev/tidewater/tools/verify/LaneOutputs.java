@@ -17,14 +17,13 @@ import org.jspecify.annotations.Nullable;
 final class LaneOutputs implements AutoCloseable {
     private final Scope scope;
     private final LaneId lane;
-    private final Stage stage;
     private final TenureCheck tenures;
     private final Map<String, SinkCheck> sinks = new LinkedHashMap<>();
 
     LaneOutputs(Scope scope, LaneId lane) {
         this.scope = scope;
         this.lane = lane;
-        stage = scope.layout().stage(lane.stage());
+        Stage stage = scope.layout().stage(lane.stage());
         tenures = new TenureCheck(scope.layout(), lane, scope.rollbacksOf(lane));
         List<Partition> partitions = stage.sinks(lane.index());
         for (int sink = 0; sink < partitions.size(); sink++) {
@@ -47,7 +46,7 @@ final class LaneOutputs implements AutoCloseable {
 
     private void expect(String topic, long timeMs, byte @Nullable [] key, byte @Nullable [] value, Headers headers) {
         if (timeMs < scope.stoppedMs().get()) {
-            requireNonNull(sinks.get(topic)).expect(Homes.bin(stage, lane.index(), key), key, value, headers, timeMs);
+            requireNonNull(sinks.get(topic)).expect(key, value, headers, timeMs);
         }
     }
 

@@ -9,6 +9,7 @@ import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
+import dev.tidewater.core.model.Series;
 import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.resize.Resizing;
@@ -90,8 +91,8 @@ final class SavedStart {
 
     /// How many records each of a lane's bins had sent to one of its sinks by then.
     long[] sentBefore(LaneId lane, int sink) {
-        long[] counts = new long[layout.stage(lane.stage()).binsPerLane()];
         Stage stage = layout.stage(lane.stage());
+        long[] counts = new long[stage.binsPerLane() * stage.series().strandsIn(sink)];
         String topic = stage.sinks(lane.index()).get(sink).topic();
         if (isOwn
                 && savepoint
@@ -101,7 +102,14 @@ final class SavedStart {
                         .isPresent()) {
             sharesOf(lane)
                     .forEach(share -> Unchecked.get(() -> savepoint.counts(share))
-                            .forEach(bin -> counts[bin.bin()] = bin.produced().get(sink)));
+                            .forEach(bin -> {
+                                Series then =
+                                        stage.seriesWhenThereWere(bin.produced().size());
+                                then.in(sink)
+                                        .forEach(series ->
+                                                counts[SinkCheck.placeOf(stage, bin.bin(), then.strand(series))] =
+                                                        bin.produced().get(series));
+                            }));
         }
         return counts;
     }

@@ -19,7 +19,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
-/// Compares one lane's records in one sink with the reference's, bin by bin, reading the sink in step with it.
+/// Compares one lane's records in one sink with the reference's, strand by strand, reading the sink in step with it.
 final class SinkCheck implements AutoCloseable {
     /// How far the reference may run ahead of a sink that has nothing more to give yet.
     private static final long MAX_LEAD = 500_000;
@@ -30,7 +30,10 @@ final class SinkCheck implements AutoCloseable {
     private final Partition partition;
     private final Logs.Cursor cursor;
     private final Duration patience;
+    private final int sink;
+    /// See [#placeOf].
     private final BinOutput[] bins;
+
     private final boolean isCompacted;
     private final Compaction compaction;
 
@@ -62,12 +65,11 @@ final class SinkCheck implements AutoCloseable {
         this.former = new FormerOutput(layout, stage, partition);
         undone = scope.undone();
         cursor = scope.logs().open(partition, layout.spec().startOffset(partition));
-        bins = new BinOutput[stage.binsPerLane()];
+        sink = stage.sinks(lane.index()).indexOf(partition);
+        bins = new BinOutput[stage.binsPerLane() * stage.series().strandsIn(sink)];
         firstMs = scope.saved().get().map(saved -> saved.firstMs(lane.stage())).orElse(Long.MIN_VALUE);
-        sentBefore = scope.saved()
-                .get()
-                .map(saved -> saved.sentBefore(lane, stage.sinks(lane.index()).indexOf(partition)))
-                .orElseGet(() -> new long[bins.length]);
+        sentBefore =
+                scope.saved().get().map(saved -> saved.sentBefore(lane, sink)).orElseGet(() -> new long[bins.length]);
         Rollbacks rollbacks = scope.rollbacksOf(lane);
         isCompacted = layout.graph().wiring().compacts(partition.topic());
         compaction = scope.compaction().get();
@@ -83,6 +85,27 @@ final class SinkCheck implements AutoCloseable {
         return rollbacks.isEmpty() ? new Sequence() : new StandingOutput(partition, rollbacks);
     }
 
+    /// All the bins' first strands come first, then their second ones, and so on.
+    static int placeOf(Stage stage, int bin, int strand) {
+        return strand * stage.binsPerLane() + bin;
+    }
+
+    private int placeOf(byte @Nullable [] key) {
+        return placeOf(stage, Homes.bin(stage, lane.index(), key), Homes.strand(stage, sink, key));
+    }
+
+    /// It is -1 unless the header names one of the lane's.
+    private int placeOf(OutputPosition position) {
+        int bin = stage.binNamedBy(position.bin(), lane.index());
+        int place = placeOf(stage, bin, stage.strandNamedBy(position.bin()));
+        return bin >= 0 && bin < stage.binsPerLane() && place < bins.length ? place : -1;
+    }
+
+    private String nameOf(int place) {
+        String bin = partition + ", bin " + stage.binNumber(lane.index(), place % stage.binsPerLane());
+        return stage.series().isDivided(sink) ? bin + ", strand " + place / stage.binsPerLane() : bin;
+    }
+
     Partition partition() {
         return partition;
     }
@@ -96,9 +119,9 @@ final class SinkCheck implements AutoCloseable {
         return cursor.position();
     }
 
-    void expect(int bin, byte @Nullable [] key, byte @Nullable [] value, Headers headers, long timeMs) {
+    void expect(byte @Nullable [] key, byte @Nullable [] value, Headers headers, long timeMs) {
         if (!gaveUp && timeMs >= firstMs) {
-            bins[bin].expect(key, value, headers, timeMs);
+            bins[placeOf(key)].expect(key, value, headers, timeMs);
             expected++;
         }
     }
@@ -117,11 +140,12 @@ final class SinkCheck implements AutoCloseable {
 
     /// Takes in the counts by which consumers tell which output stands.
     void onCounts(LaneLedger ledger) {
-        int sink = stage.sinks(lane.index()).indexOf(partition);
-        for (int bin = 0; bin < bins.length; bin++) {
+        for (int i = 0; i < bins.length; i++) {
+            int bin = i % stage.binsPerLane();
+            int series = stage.series().of(sink, i / stage.binsPerLane());
             Mark.Place place = ledger.counts().place(bin);
-            if (place != null && bins[bin] instanceof StandingOutput standing) {
-                standing.onCount(new StandingOutput.Count(ledger.counts().records(bin, sink), place.reachedMs()));
+            if (place != null && bins[i] instanceof StandingOutput standing) {
+                standing.onCount(new StandingOutput.Count(ledger.counts().records(bin, series), place.reachedMs()));
             }
         }
     }
@@ -146,7 +170,7 @@ final class SinkCheck implements AutoCloseable {
         former.judge().ifPresent(verdict::add);
         for (int bin = 0; bin < bins.length; bin++) {
             bins[bin]
-                    .judge(partition + ", bin " + stage.binNumber(lane.index(), bin), beyondEnd)
+                    .judge(nameOf(bin), beyondEnd)
                     .ifPresent(bins[bin].hasBrokenOrdinals() ? verdict::add : verdict::addDifference);
         }
     }
@@ -181,8 +205,8 @@ final class SinkCheck implements AutoCloseable {
         if (position != null && isAnothers(record, position)) {
             return;
         }
-        int bin = position == null ? -1 : position.bin() - stage.binNumber(lane.index(), 0);
-        if (position != null && position.stage() == stage.index() && bin >= 0 && bin < bins.length) {
+        int bin = position == null ? -1 : placeOf(position);
+        if (position != null && position.stage() == stage.index() && bin >= 0) {
             if (position.timeMs() >= firstMs || position.ordinal() >= sentBefore[bin]) {
                 found++;
                 bins[bin].find(
@@ -218,7 +242,7 @@ final class SinkCheck implements AutoCloseable {
         byte[] key = record.key();
         if (key != null
                 && Homes.lane(key, stage.lanes()) == lane.index()
-                && bins[Homes.bin(stage, lane.index(), key)] instanceof CompactedOutput output) {
+                && bins[placeOf(key)] instanceof CompactedOutput output) {
             Headers headers = Outgoing.jobsOwn(new StockRecord(record).headers());
             output.findUndone(new Emission(key, record.value(), headers, at.timeMs(), at.ordinal(), record.offset()));
         }
@@ -228,11 +252,11 @@ final class SinkCheck implements AutoCloseable {
     /// Takes in a record if it gives a compacted sink's key its former value.
     private boolean restores(ConsumerRecord<byte[], byte[]> record) {
         OutputPosition next = OutputPosition.restoredBy(new StockRecord(record));
-        int bin = next == null ? -1 : next.bin() - stage.binNumber(lane.index(), 0);
+        int bin = next == null ? -1 : placeOf(next);
         if (next != null && isSiblings(next.bin())) {
             return true;
         }
-        if (next == null || bin < 0 || bin >= bins.length || !(bins[bin] instanceof CompactedOutput output)) {
+        if (next == null || bin < 0 || !(bins[bin] instanceof CompactedOutput output)) {
             return false;
         }
         Headers headers = Outgoing.jobsOwn(new StockRecord(record).headers());
@@ -251,8 +275,8 @@ final class SinkCheck implements AutoCloseable {
                         && each.sinks(partition.index()).contains(partition));
     }
 
-    private boolean isSiblings(int binNumber) {
-        int from = binNumber / stage.binsPerLane();
+    private boolean isSiblings(int strandNumber) {
+        int from = stage.binNamedBy(strandNumber) / stage.binsPerLane();
         return from != lane.index()
                 && from >= 0
                 && from < stage.lanes()

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,8 @@ final class TenureCheck {
         }
     }
 
-    /// Who wrote each bin's records in one sink. It grows with the moves, not with the records.
+    /// Who wrote each strand's records in one sink, by [SinkCheck#placeOf]. It grows with the moves, not with the
+    /// records.
     static final class Writes {
         private final List<List<Run>> bins;
 
@@ -69,8 +71,9 @@ final class TenureCheck {
         this.rollbacks = rollbacks;
         this.hasLostLedger = rollbacks.followLossIn(layout.ledger(lane));
         this.lane = lane;
-        sinks = stage.sinks(lane.index()).stream()
-                .map(_ -> new Writes(stage.binsPerLane()))
+        sinks = IntStream.range(0, stage.series().sinks())
+                .mapToObj(
+                        sink -> new Writes(stage.binsPerLane() * stage.series().strandsIn(sink)))
                 .toList();
     }
 
@@ -127,8 +130,8 @@ final class TenureCheck {
             List<Span> spans = history.tenures(bin);
             verdict.tenures(spans.size());
             judgeTiling(bin, spans).ifPresent(verdict::add);
-            for (int sink = 0; sink < sinks.size(); sink++) {
-                judgeRuns(bin, sink, history).ifPresent(verdict::add);
+            for (int series : stage.series().inSinks().toArray()) {
+                judgeRuns(bin, series, history).ifPresent(verdict::add);
             }
         }
     }
@@ -143,9 +146,11 @@ final class TenureCheck {
             boolean tiles = before.generation() < span.generation()
                     && Long.valueOf(span.fromMs()).equals(before.toMs())
                     && span.fromOrdinals().equals(before.toOrdinals());
-            for (int sink = 0; sink < sinks.size() && cutsCountOutput(); sink++) {
-                tiles &= before.fromOrdinals().get(sink) <= span.fromOrdinals().get(sink);
-            }
+            tiles &= !cutsCountOutput()
+                    || stage.series()
+                            .inSinks()
+                            .allMatch(series -> before.fromOrdinals().get(series)
+                                    <= span.fromOrdinals().get(series));
             if (!tiles) {
                 return Optional.of(new Finding(
                         Kind.TWO_OWNERS,
@@ -157,13 +162,16 @@ final class TenureCheck {
         return Optional.empty();
     }
 
-    private Optional<Finding> judgeRuns(int bin, int sink, History history) {
+    private Optional<Finding> judgeRuns(int bin, int series, History history) {
+        int sink = stage.series().channel(series);
         int highest = Integer.MIN_VALUE;
-        for (Run run : sinks.get(sink).bins.get(bin)) {
+        for (Run run : sinks.get(sink)
+                .bins
+                .get(SinkCheck.placeOf(stage, bin, stage.series().strand(series)))) {
             int generation = run.first.generation();
             String fault = generation < highest
                     ? "after generation " + highest + " had written"
-                    : trespass(run, bin, sink, history);
+                    : trespass(run, bin, series, history);
             if (fault != null) {
                 return Optional.of(new Finding(
                         Kind.TWO_OWNERS,
@@ -184,7 +192,7 @@ final class TenureCheck {
         return Optional.empty();
     }
 
-    private @Nullable String trespass(Run run, int bin, int sink, History history) {
+    private @Nullable String trespass(Run run, int bin, int series, History history) {
         if (history.mayLack(bin, run.first.generation())) {
             return null;
         }
@@ -206,7 +214,8 @@ final class TenureCheck {
         boolean hasCut = since == 0 || span.ending() == Ending.RELEASED || !span.equals(spans.getLast());
         List<Long> toOrdinals = hasCut ? span.toOrdinals() : null;
         Long toMs = hasCut ? span.toMs() : null;
-        // A writer that is fenced may have been further on in one sink than in another. Its successors fill that in.
+        // A writer that is fenced may have been further on in one sink or strand than in another. Its successors fill
+        // that in.
         boolean fillsIn = spans.stream()
                 .anyMatch(earlier -> earlier.generation() < span.generation()
                         && earlier.ending() == Ending.FENCED
@@ -216,15 +225,15 @@ final class TenureCheck {
         // A rollback fences every writer.
         fillsIn |=
                 since < rollbacks.since(0) && span.fromMs() == spans.getFirst().fromMs();
-        if (run.first.ordinal() < span.fromOrdinals().get(sink) || (run.first.timeMs() < span.fromMs() && !fillsIn)) {
-            return "but its tenure starts at #" + span.fromOrdinals().get(sink) + ", time " + span.fromMs();
+        if (run.first.ordinal() < span.fromOrdinals().get(series) || (run.first.timeMs() < span.fromMs() && !fillsIn)) {
+            return "but its tenure starts at #" + span.fromOrdinals().get(series) + ", time " + span.fromMs();
         }
         if (toMs != null && run.lastMs > toMs) {
             return "but its tenure ends at time " + toMs;
         }
         boolean checkpointed = span.ending() == Ending.FENCED && run.lastMs <= span.checkpointedMs();
-        if (!checkpointed && toOrdinals != null && run.lastOrdinal >= toOrdinals.get(sink)) {
-            return "but its tenure ends before #" + toOrdinals.get(sink);
+        if (!checkpointed && toOrdinals != null && run.lastOrdinal >= toOrdinals.get(series)) {
+            return "but its tenure ends before #" + toOrdinals.get(series);
         }
         return null;
     }

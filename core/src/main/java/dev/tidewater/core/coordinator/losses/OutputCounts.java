@@ -100,19 +100,22 @@ final class OutputCounts {
         Marks marks = lane.ledger().counts();
         Partition partition = stage.sinks(lane.id().index()).get(sink);
         OutputStart own = OutputStart.of(layout, lane.id(), lane.ledger(), sink);
-        return IntStream.range(0, stage.binsPerLane()).mapToObj(bin -> {
+        return IntStream.range(0, stage.binsPerLane()).boxed().flatMap(bin -> {
             Mark.Place place = marks.place(bin);
-            return new OutputCount(
-                    partition.topic(),
-                    partition.index(),
-                    own.incarnation(),
-                    stage.index(),
-                    stage.binNumber(lane.id().index(), bin),
-                    marks.records(bin, sink),
-                    place == null ? 0 : place.reachedMs(),
-                    own.offset(),
-                    own.timeMs(),
-                    List.of());
+            return stage.series()
+                    .in(sink)
+                    .mapToObj(series -> new OutputCount(
+                            partition.topic(),
+                            partition.index(),
+                            own.incarnation(),
+                            stage.index(),
+                            stage.strandNumber(
+                                    lane.id().index(), bin, stage.series().strand(series)),
+                            marks.records(bin, series),
+                            place == null ? 0 : place.reachedMs(),
+                            own.offset(),
+                            own.timeMs(),
+                            List.of()));
         });
     }
 }

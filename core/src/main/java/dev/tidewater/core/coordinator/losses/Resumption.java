@@ -198,7 +198,7 @@ final class Resumption {
                 : StandingOutput.of(
                         lane.ledger(),
                         present.rewinds().lastRollback(),
-                        sinks.size(),
+                        damage.layout().stage(lane.id().stage()),
                         sink -> damage.hasGoneBack(sinks.get(sink)),
                         lostThroughMs(lane.id(), sinks));
     }

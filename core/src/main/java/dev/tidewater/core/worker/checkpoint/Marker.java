@@ -40,7 +40,8 @@ import java.util.stream.Stream;
 public final class Marker {
     /// A mark holds the thread and has to fit in a record, so a cursor with more bins marks them in turns.
     private static final int MOST_BINS = 1024;
-    /// A mark takes about 20 bytes for each bin. With so many new records in each, that is under 1% of the output.
+    /// A mark takes about 20 bytes for each bin or strand. With so many new records in each, that is under 1% of the
+    /// output.
     private static final int RECORDS_PER_BIN = 32;
     /// With fewer, it waits for up to so many intervals.
     private static final int MOST_STRETCH = 5;
@@ -174,7 +175,7 @@ public final class Marker {
                     return true;
                 }
                 long more = unmarkedRecords(holding);
-                bins += Long.signum(more);
+                bins += Math.clamp(more, -1, stage.strands());
                 records += more;
                 hasAny = true;
                 hasMoved |= hasMoved(cursor, holding);
@@ -222,8 +223,8 @@ public final class Marker {
 
     private long unmarkedRecords(Holding holding) {
         long records = 0;
-        for (int channel = 0; channel < stage.channels().size(); channel++) {
-            records += binOf(holding).produced(channel) - ledger.counts().records(holding.number, channel);
+        for (int series = 0; series < stage.series().count(); series++) {
+            records += binOf(holding).produced(series) - ledger.counts().records(holding.number, series);
         }
         return records;
     }
@@ -321,13 +322,13 @@ public final class Marker {
     private Stream<Mark.Progress> progressOf(Holding holding) {
         Bin bin = binOf(holding);
         List<Mark.Count> counts = new ArrayList<>();
-        for (int channel = 0; channel < stage.channels().size(); channel++) {
-            long marked = ledger.marks().records(holding.number, channel);
+        for (int series = 0; series < stage.series().count(); series++) {
+            long marked = ledger.marks().records(holding.number, series);
             // After a migration, the same records can have another digest.
-            if (bin.produced(channel) > marked
-                    || (bin.produced(channel) == marked
-                            && bin.digest(channel) != ledger.marks().digest(holding.number, channel))) {
-                counts.add(new Mark.Count(channel, bin.produced(channel), bin.digest(channel)));
+            if (bin.produced(series) > marked
+                    || (bin.produced(series) == marked
+                            && bin.digest(series) != ledger.marks().digest(holding.number, series))) {
+                counts.add(Mark.Count.of(stage.series(), series, bin.produced(series), bin.digest(series)));
             }
         }
         return counts.isEmpty()

@@ -24,7 +24,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -201,12 +200,10 @@ public final class Saver {
     private boolean hasMissed(Holding holding, Cursor cursor) {
         Holding.Copy copy = requireNonNull(holding.copy());
         Ownership tenure = requireNonNull(holding.tenure());
-        int channels = context.layout().stage(lane.stage()).channels().size();
         return copy.snapshot == null
                 || (cursor.hasStopped() && tenure.awaitsWitness(copy.bin))
                 || (cursor.hasStopped() && cursor.position() < holding.checkpointOffset())
-                || (cursor.hasStopped()
-                        && !IntStream.range(0, channels).allMatch(channel -> tenure.hasReplayed(copy.bin, channel)));
+                || (cursor.hasStopped() && !tenure.hasReplayed(copy));
     }
 
     private void store(SaveOrder order, LanePlace place, List<Holding> holdings) {

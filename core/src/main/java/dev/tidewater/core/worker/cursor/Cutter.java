@@ -83,7 +83,7 @@ final class Cutter {
                     order,
                     members.all().stream()
                             .filter(holding -> copyOf(holding).snapshot == null
-                                    && copyOf(holding).aheadThrough < here.readOffset())
+                                    && copyOf(holding).furthestOffset() < here.readOffset())
                             .toList());
         }
         if (order.stops()) {

@@ -5,14 +5,17 @@ import dev.tidewater.core.bin.Output;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.model.Channel;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /// Compares what a bin's copy computes with what earlier tenures have sent, before the next one sends anything.
 ///
-/// A digest covers all of a channel's records so far, so one comparison for each channel is enough.
+/// A digest covers all of a series' records so far, so one comparison for each series is enough.
 public final class ReplayCheck {
     /// The digest of a witness that says only by when its count was reached.
     private static final int NO_DIGEST = 0;
+
+    private static final Comparator<Cut.Witness> BY_SERIES = Comparator.comparingInt(Cut.Witness::channel);
 
     public enum Verdict {
         PENDING,
@@ -21,6 +24,7 @@ public final class ReplayCheck {
     }
 
     private final List<Cut.Witness> all;
+    /// In the order of their series.
     private final List<Cut.Witness> open = new ArrayList<>();
     private boolean differs;
 
@@ -35,12 +39,12 @@ public final class ReplayCheck {
     ///     would then pass for repeats, so counts are compared even where there is no digest.
     public static List<Cut.Witness> placesOf(Cut cut, List<Channel> channels, boolean mayLackInput) {
         List<Cut.Witness> all = new ArrayList<>();
-        for (int channel = 0; channel < cut.digests().size(); channel++) {
-            int digest = cut.digests().get(channel);
-            if (digest != 0 && !(channels.get(channel) instanceof Channel.Forward)) {
-                all.add(new Cut.Witness(channel, cut.ordinals().get(channel), digest, cut.timeMs()));
-            } else if (mayLackInput && cut.ordinals().get(channel) > 0) {
-                all.add(new Cut.Witness(channel, cut.ordinals().get(channel), NO_DIGEST, cut.timeMs()));
+        for (int series = 0; series < cut.digests().size(); series++) {
+            int digest = cut.digests().get(series);
+            if (digest != 0 && !(series < channels.size() && channels.get(series) instanceof Channel.Forward)) {
+                all.add(new Cut.Witness(series, cut.ordinals().get(series), digest, cut.timeMs()));
+            } else if (mayLackInput && cut.ordinals().get(series) > 0) {
+                all.add(new Cut.Witness(series, cut.ordinals().get(series), NO_DIGEST, cut.timeMs()));
             }
         }
         all.addAll(cut.witnesses());
@@ -51,19 +55,35 @@ public final class ReplayCheck {
     void restart() {
         open.clear();
         open.addAll(all);
+        open.sort(BY_SERIES);
     }
 
     /// Takes in an output of the copy.
     void see(Output output) {
-        for (int i = open.size() - 1; i >= 0; i--) {
+        int series = output.series();
+        for (int i = endOf(series) - 1; i >= 0 && open.get(i).channel() == series; i--) {
             Cut.Witness witness = open.get(i);
-            if (witness.channel() == output.channel && output.ordinal == witness.count() - 1) {
+            if (output.ordinal == witness.count() - 1) {
                 differs |= witness.digest() == NO_DIGEST && output.timeMs > witness.timeMs();
                 compare(i, output.digest);
-            } else if (witness.channel() == output.channel && output.ordinal == witness.count()) {
+            } else if (output.ordinal == witness.count()) {
                 compare(i, output.digestBefore);
             }
         }
+    }
+
+    /// Where the open places of later series begin. A bin with strands has thousands.
+    private int endOf(int series) {
+        int low = 0;
+        for (int high = open.size(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (open.get(middle).channel() <= series) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 
     private void compare(int index, int digest) {

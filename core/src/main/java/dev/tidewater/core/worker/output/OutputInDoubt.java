@@ -40,7 +40,8 @@ final class OutputInDoubt implements ChannelWrapper, AutoCloseable {
     private record Behind(AckBarrier barrier) implements Waiting {}
 
     private final Partition sink;
-    private final int firstBinNumber;
+    private final Stage stage;
+    private final int lane;
     private final long throughMs;
     private final SinkPrints prints;
     private final ResentKeys resent;
@@ -60,7 +61,8 @@ final class OutputInDoubt implements ChannelWrapper, AutoCloseable {
             IntUnaryOperator begun,
             Sender sender) {
         this.sink = stage.sinks(lane).get(channel);
-        this.firstBinNumber = stage.binNumber(lane, 0);
+        this.stage = stage;
+        this.lane = lane;
         this.throughMs = rollback.doubtedThroughMs();
         this.prints =
                 new SinkPrints(log, sink, stage.index(), own, rollback.doubted().get(channel));
@@ -71,7 +73,7 @@ final class OutputInDoubt implements ChannelWrapper, AutoCloseable {
 
     private int binOf(LogRecord record) {
         OutputPosition at = prints.positionOf(record);
-        return at == null ? -1 : at.bin() - firstBinNumber;
+        return at == null ? -1 : stage.binNamedBy(at.bin(), lane);
     }
 
     @Override
@@ -83,13 +85,13 @@ final class OutputInDoubt implements ChannelWrapper, AutoCloseable {
 
     /// Sends or drops an output. Returns false if it cannot tell yet.
     private boolean settle(int bin, int generation, Output output) {
-        SinkPrints.Match match =
-                output.timeMs > throughMs ? SinkPrints.Match.NONE : prints.match(firstBinNumber + bin, output);
+        int number = stage.strandNumber(lane, bin, stage.series().strand(output.strandSeries));
+        SinkPrints.Match match = output.timeMs > throughMs ? SinkPrints.Match.NONE : prints.match(number, output);
         if (match == SinkPrints.Match.OTHER && !logged.get(bin)) {
             logged.set(bin);
             LOG.warn(
                     "Bin {} replaces output in {}, first at ordinal {}, in generation {}",
-                    firstBinNumber + bin,
+                    number,
                     sink,
                     output.ordinal,
                     generation);

@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
 /// Counts each bin's [StandingOutput] in a lane's sinks, which no cut does.
 final class DoubtedCounts implements AutoCloseable {
     private final class Sink {
+        /// As [StandingOutput#lost] has them.
         final Map<Integer, Long> counts;
+
         final OutputStart own;
         final @Nullable Stretch doubted;
 
@@ -80,8 +82,10 @@ final class DoubtedCounts implements AutoCloseable {
     }
 
     /// Whether a copy has yet to produce one of the records that are known so far.
-    boolean isAheadOf(int bin, Bin copy, int channel) {
-        return channel < sinks.size() && sinks.get(channel).counts.getOrDefault(bin, 0L) > copy.produced(channel);
+    boolean isAheadOf(int bin, Bin copy, int series) {
+        int channel = stage.series().channel(series);
+        int number = stage.strandNumber(0, bin, stage.series().strand(series));
+        return channel < sinks.size() && sinks.get(channel).counts.getOrDefault(number, 0L) > copy.produced(series);
     }
 
     @Override

@@ -185,7 +185,7 @@ public final class Rejecter implements AutoCloseable {
 
     private boolean mayHaveApplied(Holding.Copy copy, Rejection rejection) {
         if (rejection.offset() != Rejection.NO_OFFSET) {
-            return copy.cursor.position() > rejection.offset() || copy.aheadThrough >= rejection.offset();
+            return copy.cursor.position() > rejection.offset() || copy.furthestOffset() >= rejection.offset();
         }
         long timeMs = rejection.input().timeMs();
         boolean runsInOrder = context.layout().stage(lane.stage()).kind() == Stage.Kind.EXCHANGE;

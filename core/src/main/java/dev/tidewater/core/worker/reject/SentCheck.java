@@ -76,18 +76,17 @@ final class SentCheck implements AutoCloseable {
                 || (ledger.saving() != null && ledger.saving().countsOn(suspect.bin, timeMs))
                 || (!isPassable && timeMs < ownership.reportedMs())
                 || timeMs
-                        < (isPassable
+                        < (isPassable || stage.strands() > 1
                                 ? ledger.firedMs(suspect.bin)
                                 : ledger.lastCut(suspect.bin).timeMs())
-                || isBehind(suspect.bin, copy.bin, ownership, IntStream.of(channels))) {
+                || isBehind(suspect, copy.bin, ownership, IntStream.of(channels))) {
             return Answer.SENT;
         }
         // An event of the timer's own key runs it first, so all that follows that event counts on it. Other events pass
         // it here as they did before, and so it has run if the copy then stays behind what was sent.
         boolean mayHaveRunEarly = isPassable && runner.mayEventsNeed(suspect);
         if (mayHaveRunEarly
-                && (isBehind(suspect.bin, copy.bin, ownership, allChannels())
-                        || ownership.reportedMs() > copy.timeMs())) {
+                && (isBehind(suspect, copy.bin, ownership, allChannels()) || ownership.reportedMs() > copy.timeMs())) {
             copy.cursor.letEventsPass();
             return Answer.SENT;
         }
@@ -133,11 +132,15 @@ final class SentCheck implements AutoCloseable {
     }
 
     /// Whether the copy has yet to produce a record that was sent, or that the takeover's scan found in an exchange.
-    private boolean isBehind(int number, Bin bin, Ownership ownership, IntStream channels) {
-        return channels.anyMatch(channel -> !ownership.hasReplayed(bin, channel)
-                || (doubted != null && doubted.isAheadOf(number, bin, channel))
-                || ledger.lastCut(number).witnesses().stream()
-                        .anyMatch(witness -> witness.channel() == channel && witness.count() > bin.produced(channel)));
+    /// Other strands may have passed the suspect, and none of their own records counts on it.
+    private boolean isBehind(Suspect suspect, Bin bin, Ownership ownership, IntStream channels) {
+        int strand = stage.strandOf(suspect.keyHash());
+        return channels.map(channel -> stage.series().of(channel, strand))
+                .anyMatch(series -> !ownership.hasReplayed(bin, series)
+                        || (doubted != null && doubted.isAheadOf(suspect.bin, bin, series))
+                        || ledger.lastCut(suspect.bin).witnesses().stream()
+                                .anyMatch(witness ->
+                                        witness.channel() == series && witness.count() > bin.produced(series)));
     }
 
     private List<ExchangeScan> open(Suspect suspect, int[] channels, boolean mayHaveRunEarly) {

@@ -214,7 +214,8 @@ final class ExchangeStarts implements AutoCloseable {
     private ReplayCheck beginCheck(Holding holding, Wait wait) {
         ReplayCheck check =
                 new ReplayCheck(ReplayCheck.placesOf(ledger.lastCut(holding.number), stage.channels(), false).stream()
-                        .filter(place -> stage.channels().get(place.channel()) instanceof Channel.Exchange
+                        .filter(place -> stage.channels().get(stage.series().channel(place.channel()))
+                                        instanceof Channel.Exchange
                                 && !wait.compared.contains(place))
                         .toList());
         if (!holding.submitExchangesTo(

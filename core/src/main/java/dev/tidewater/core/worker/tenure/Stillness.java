@@ -115,10 +115,12 @@ final class Stillness {
                 && head.writer().id() == context.writer().id()
                 && cut != null
                 && (own == null
-                        || IntStream.range(0, sinks.size())
-                                .allMatch(sink -> own.sent(sink)
+                        || ledger.marks()
+                                .series()
+                                .inSinks()
+                                .allMatch(series -> own.sent(series)
                                         <= Math.max(
-                                                cut.ordinals().get(sink),
-                                                ledger.marks().records(bin, sink))));
+                                                cut.ordinals().get(series),
+                                                ledger.marks().records(bin, series))));
     }
 }

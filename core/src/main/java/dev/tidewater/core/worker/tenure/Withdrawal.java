@@ -62,8 +62,8 @@ final class Withdrawal implements AutoCloseable {
     private long bytes;
     private long appended;
 
-    /// @param binOfHash gives the number in the stage of a key's bin, for the records of an undone layout
-    /// @param nexts by their numbers in the stage, the position of each bin's next output
+    /// @param binOfHash gives the [OutputPosition#bin] of a key, for the records of an undone layout
+    /// @param nexts by those numbers, the position of each bin's or strand's next output
     /// @param maySend whether such a bin still waits for this
     /// @param mostBytes beyond this much memory, it takes half of the keys at a time
     Withdrawal(

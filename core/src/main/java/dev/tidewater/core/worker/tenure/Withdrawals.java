@@ -34,7 +34,7 @@ final class Withdrawals implements AutoCloseable {
         final Holding holding;
         final Ownership tenure;
 
-        /// For each channel, the ordinal of the first record that it will send.
+        /// For each series, the ordinal of the first record that it will send.
         long @Nullable [] nexts;
 
         boolean isOver;
@@ -113,10 +113,10 @@ final class Withdrawals implements AutoCloseable {
             return;
         }
         if (wait.holding.held.isCompleteFrom(current.offset())) {
-            long[] held = wait.holding.held.countFrom(
-                    current.offset(), stage.channels().size());
+            long[] held =
+                    wait.holding.held.countFrom(current.offset(), stage.series().count());
             wait.nexts = IntStream.range(0, held.length)
-                    .mapToLong(sink -> Math.max(wait.tenure.sent(sink), copy.bin.produced(sink) - held[sink]))
+                    .mapToLong(series -> Math.max(wait.tenure.sent(series), copy.bin.produced(series) - held[series]))
                     .toArray();
         } else {
             loadAgain.accept(wait.holding);
@@ -157,26 +157,28 @@ final class Withdrawals implements AutoCloseable {
     private Withdrawal withdrawalIn(int sink) {
         Partition partition = stage.sinks(lane.index()).get(sink);
         Map<Integer, OutputPosition> nexts = new HashMap<>();
-        served.forEach((bin, wait) -> nexts.put(
-                bin,
-                new OutputPosition(
-                        stage.index(),
-                        bin,
-                        wait.tenure.generation,
-                        requireNonNull(wait.nexts)[sink],
-                        wait.tenure.timeMs(),
-                        0)));
+        for (Wait wait : served.values()) {
+            stage.series().in(sink).forEach(series -> {
+                int number = stage.strandNumber(
+                        lane.index(), wait.holding.number, stage.series().strand(series));
+                long ordinal = requireNonNull(wait.nexts)[series];
+                nexts.put(
+                        number,
+                        new OutputPosition(
+                                stage.index(), number, wait.tenure.generation, ordinal, wait.tenure.timeMs(), 0));
+            });
+        }
         return new Withdrawal(
                 context.log(),
                 partition,
                 OutputStart.of(context.layout(), lane, ledger, sink),
-                hash -> stage.binNumber(stage.laneOf(hash), stage.binOf(hash)),
+                hash -> stage.strandNumber(stage.laneOf(hash), stage.binOf(hash), stage.strandOf(hash)),
                 requireNonNull(ledger.rewinds().lastRollback())
                         .doubted()
                         .get(sink)
                         .from(),
                 nexts,
-                bin -> requireNonNull(served.get(bin)).isOn(),
+                number -> requireNonNull(served.get(stage.binNamedBy(number))).isOn(),
                 MOST_BYTES);
     }
 

@@ -24,8 +24,8 @@ import org.junit.jupiter.api.Test;
 /// In the sink, each output's value is one more than its ordinal. Each has a key of its own,
 /// unless a test says otherwise.
 class OutputInDoubtTest {
-    private static final Stage STAGE =
-            new Stage(0, Stage.Kind.SOURCE, "in", 0, 1, 2, 1, List.of(new Channel.Sink("out")), List.of(), false, null);
+    private static final Stage STAGE = new Stage(
+            0, Stage.Kind.SOURCE, "in", 0, 1, 2, 1, List.of(new Channel.Sink("out")), List.of(), false, null, 1);
     private static final long TIME_MS = 1_000;
 
     private final MemoryLog log = new MemoryLog(new MemoryLog.Topics(), 1, new WorkerRig.Time());

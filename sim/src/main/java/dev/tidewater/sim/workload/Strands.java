@@ -1,0 +1,24 @@
+package dev.tidewater.sim.workload;
+
+import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.sim.world.Dice;
+
+/// Says which runs divide their bins into strands. Every kind of run has a million such seeds, which begin 50 million
+/// after its first.
+public final class Strands {
+    public static final long FIRST_SEED = 50_000_000;
+
+    private Strands() {}
+
+    public static boolean areIn(long seed) {
+        return seed % (2 * FIRST_SEED) / 1_000_000 == FIRST_SEED / 1_000_000;
+    }
+
+    /// The spec that the seed's run has in place of one that it has drawn. Only a new job can have strands.
+    public static JobSpec of(JobSpec drawn, long seed) {
+        return areIn(seed) && drawn.format() == Formats.NEWEST
+                ? drawn.withStrands(drawn.bins() * new Dice(seed).oneOf(2, 3, 16))
+                : drawn;
+    }
+}
