@@ -252,3 +252,5 @@ These entries hold methods and findings more than choices.
 | [A tenth of the size](a-tenth-of-the-size.md) | Where the time goes with 48 workers, beside 0.6.0 on the same machines. |
 | [A shorter way for alerts](relay.md) | A few exchange records ride with the frontier reports. Direct frontiers gain little more, and are hard to make safe. |
 | [Going on without a slow follower](slow-followers.md) | A leader compares its two followers, and Kafka takes the slow one out of the in-sync set. |
+| [How much the tests may load a machine](test-load.md) | Fewer clusters at a time, and no optimising compiler for processes that end soon. |
+| [400 workers on their own machines](four-hundred-workers.md) | Where the time goes at full size, on the way to 0.7.0. |
