@@ -21,6 +21,7 @@ import dev.tidewater.sim.cluster.WorkerNode;
 import dev.tidewater.sim.cluster.World;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;
+import dev.tidewater.sim.state.SimStore;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Scheduler;
 import java.util.ArrayList;
@@ -40,6 +41,9 @@ public final class LargeCluster implements AutoCloseable {
     public static final int WORKERS_PER_LANE = 4;
 
     private static final int KEYS_PER_BIN = 8;
+    /// Each worker's. Checkpoints and replays are judged by offsets, so an event uses up those that it stands for.
+    private static final int OFFSETS_PER_SECOND = 5_000;
+
     private static final long TICK_NS = 2 * MS;
 
     /// Its size and load.
@@ -118,7 +122,9 @@ public final class LargeCluster implements AutoCloseable {
         for (int lane = 0; lane < shape.lanes(); lane++) {
             for (double due = usual * percentOfLane.applyAsInt(lane) / 100; due > 0 && dice.chance(due); due--) {
                 byte[] key = dice.pick(keysByLane.get(lane));
-                world.input(new LaneId(0, lane)).produce(new Stored.Payload(key, key, Map.of()));
+                SimPartition input = world.input(new LaneId(0, lane));
+                input.skip(OFFSETS_PER_SECOND / shape.perSecond() - 1);
+                input.produce(new Stored.Payload(key, key, Map.of()));
             }
         }
     }
@@ -131,6 +137,11 @@ public final class LargeCluster implements AutoCloseable {
     /// Gives each lane so many percent of its usual load.
     public void setLoads(IntUnaryOperator percent) {
         percentOfLane = percent;
+    }
+
+    /// The store answers in half a second, and checkpoints become as rare as they can.
+    public void overloadStore() {
+        ((SimStore) world.store()).setOverload(6);
     }
 
     public void run(int seconds) {

@@ -2,32 +2,41 @@ package dev.tidewater.sim.large;
 
 import static dev.tidewater.sim.world.Scheduler.MS;
 import static dev.tidewater.sim.world.Scheduler.SECOND;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toMap;
 
 import dev.tidewater.core.coordinator.view.MoveView;
+import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.coordinator.view.StatusView.WorkerView;
+import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Step;
 import dev.tidewater.sim.cluster.WorkerNode;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Scheduler;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /// Plays the phases of `experiments/many-machines` on a [LargeCluster], and prints a line for each.
 ///
 /// Its arguments are the workers, each one's bins, its events a second, the share of its time that they take, a
-/// seed, and phases such as `drain:60`. With `-Dwaits=true` it prints what the steps wait for in each second.
+/// seed, and phases such as `drain:60`. With `-Dwaits=true` it prints each demotion, and what steps wait for.
 public final class ScriptedRun {
     private static final int RUSH_TURN_S = 30;
 
     private final LargeCluster cluster;
     private final Scheduler scheduler;
     private final long seed;
+    private final Set<String> toldOf = new HashSet<>();
 
     private ScriptedRun(LargeCluster cluster, long seed) {
         this.cluster = cluster;
@@ -42,6 +51,7 @@ public final class ScriptedRun {
             case "steady" -> {}
             case "steal" ->
                 StolenTime.begin(workers.stream().map(WorkerNode::machine).toList(), new Dice(seed));
+            case "busy-store" -> cluster.overloadStore();
             case "drain" -> cluster.drainATenth();
             case "return" -> cluster.returnTheTenth();
             case "rebalance" -> cluster.rebalance();
@@ -75,15 +85,14 @@ public final class ScriptedRun {
                 .mapToLong(MoveView::plan)
                 .max()
                 .orElse(0);
-        StatusView before = cluster.leader().status();
         begin(name, seconds);
         long mostDemoted = 0;
         for (int second = 1; second <= seconds; second++) {
             cluster.run(1);
             StatusView status = cluster.leader().status();
             mostDemoted = Math.max(mostDemoted, demoted(status));
-            if (Boolean.getBoolean("waits") && status.movesPending() > 0) {
-                System.out.printf("  %d s: %s%n", second, details(stepsAfter(0), Step.State.PENDING));
+            if (Boolean.getBoolean("waits")) {
+                trace(second, status);
             }
         }
         StatusView status = cluster.leader().status();
@@ -91,8 +100,7 @@ public final class ScriptedRun {
         LargeCluster.Span span = cluster.takeSpan();
         System.out.printf(
                 "%-11s pairs %d + %d, at most %d lanes; fetched %.1f times; at most %d bins, %d without a standby;"
-                        + " p99 %d ms, longest %d; %d demoted; %d handoffs, %d fell back, %d pending, the last at"
-                        + " %.1f s %s%n",
+                        + " p99 %d ms, longest %d; %d demoted; %d pending; %s %s%n",
                 name,
                 cluster.lanesRead(0).getSum(),
                 cluster.lanesRead(1).getSum(),
@@ -103,15 +111,48 @@ public final class ScriptedRun {
                 span.waitMs(0.99),
                 span.waitMs(1),
                 mostDemoted,
-                status.handoffs() - before.handoffs(),
-                status.handoffsFellBack() - before.handoffsFellBack(),
                 status.movesPending(),
-                steps.stream()
-                                .mapToLong(step -> step.endedMs() == null ? 0 : step.endedMs() - startMs)
-                                .max()
-                                .orElse(0)
-                        / 1e3,
+                byKind(steps, startMs),
                 details(steps, Step.State.ROLLED_BACK));
+    }
+
+    private void trace(int second, StatusView status) {
+        for (WorkerView worker : status.workers()) {
+            String reason = worker.demoted();
+            if (reason == null) {
+                toldOf.remove(worker.name());
+            } else if (toldOf.add(worker.name())) {
+                System.out.printf("  %d s: %s is demoted: %s%n", second, worker.name(), reason);
+            }
+        }
+        if (status.movesPending() > 0) {
+            System.out.printf("  %d s: %s%n", second, details(stepsAfter(0), Step.State.PENDING));
+        }
+    }
+
+    /// For each kind of plan, its steps, those that fell back, and when the last ended.
+    private String byKind(List<MoveView> steps, long startMs) {
+        Map<Long, Plan.Kind> kinds = cluster.leader().plans().stream().collect(toMap(PlanView::id, PlanView::kind));
+        return steps.stream()
+                .filter(step -> kinds.containsKey(step.plan()))
+                .collect(groupingBy(step -> kinds.get(step.plan()), TreeMap::new, toList()))
+                .entrySet()
+                .stream()
+                .map(kind -> "%s %d steps, %d fell back, %.1f s"
+                        .formatted(
+                                kind.getKey(),
+                                kind.getValue().size(),
+                                kind.getValue().stream()
+                                        .filter(MoveView::fellBack)
+                                        .count(),
+                                kind.getValue().stream()
+                                                .mapToLong(
+                                                        step -> requireNonNullElse(step.endedMs(), scheduler.wallMs())
+                                                                - startMs)
+                                                .max()
+                                                .orElse(0)
+                                        / 1e3))
+                .collect(joining("; "));
     }
 
     private static long demoted(StatusView status) {

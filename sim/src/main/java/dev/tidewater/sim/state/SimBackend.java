@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 /// One writer's state. It takes every liberty that [StateBackend] allows, and refuses calls that it does not.
 public final class SimBackend implements StateBackend {
     private static final long RETRY_NS = 100 * MS;
+    /// A store that takes longer counts as overloaded, by the square of that.
+    private static final long PROMPT_NS = 200 * MS;
+
     private static final long IDLE_MS = 180;
 
     final SimStore store;
@@ -190,10 +193,16 @@ public final class SimBackend implements StateBackend {
         }
     }
 
+    @Override
+    public double checkpointStretch() {
+        return store.overload();
+    }
+
     /// Runs a request once the store can be reached, and the rate limit has let `pacedBytes` through.
     void atStore(long pacedBytes, Runnable request) {
         long pacedNs = pacedBytes * SECOND / Math.max(1, copyBytesPerSecond);
-        actor.postAfter(pacedNs + dice.scale(MS, habits.storeNs()), () -> {
+        long queuedNs = store.overload() > 1 ? (long) (PROMPT_NS * Math.sqrt(store.overload())) : 0;
+        actor.postAfter(pacedNs + queuedNs + dice.scale(MS, habits.storeNs()), () -> {
             storeAway = !network.carries(actor.machine(), store);
             if (storeAway || disk.isFull()) {
                 actor.postAfter(RETRY_NS, () -> atStore(0, request));

@@ -39,6 +39,7 @@ public final class SimStore implements Store {
     private final Network network;
     private final Dice dice;
     private final StateHabits habits;
+    private double overload = 1;
 
     public SimStore(Network network, Dice dice, StateHabits habits) {
         this.network = network;
@@ -49,6 +50,15 @@ public final class SimStore implements Store {
     @Override
     public Drive newDrive(Machine machine) {
         return new SimDrive(this, network, dice.split(), habits);
+    }
+
+    /// Has it answer as late as a store does that makes writers' checkpoints so many times rarer.
+    public void setOverload(double times) {
+        overload = times;
+    }
+
+    double overload() {
+        return overload;
     }
 
     private Shelf shelf(LaneId lane) {
