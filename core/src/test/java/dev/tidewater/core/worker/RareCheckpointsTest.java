@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.model.BinSet;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,5 +27,26 @@ class RareCheckpointsTest {
 
         assertThat(rig.values("out")).hasSize(events);
         assertThat(rig.state.checkpoints).isEqualTo(checkpoints);
+    }
+
+    /// A step or a new standby waits for that checkpoint, and the usual rest would take half a minute.
+    @Test
+    void aBinThatLosesItsCoverIsTakenOnceWithoutWaitingForABusyStore() {
+        WorkerRig rig = new WorkerRig(new Echo());
+        rig.assign(1, WorkerRig.SELF, Tenure.AT_ONCE);
+        rig.setRoles(BinSet.EMPTY, WorkerRig.BIN);
+        IntConsumer feed = seconds -> IntStream.range(0, seconds).forEach(_ -> {
+            rig.append(rig.time.wallMs() + 1_000, 10);
+            rig.pass(1_000);
+        });
+        feed.accept(20);
+        rig.state.stretch = 6;
+        assertThat(rig.state.checkpoints).isZero();
+
+        rig.setRoles(BinSet.EMPTY, BinSet.EMPTY);
+        feed.accept(3);
+        assertThat(rig.state.checkpoints).isOne();
+        feed.accept(20);
+        assertThat(rig.state.checkpoints).isOne();
     }
 }

@@ -11,6 +11,7 @@ import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.coordinator.moves.Move;
 import dev.tidewater.core.coordinator.moves.Mover;
+import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
@@ -121,10 +122,7 @@ public final class Survey {
                             share.newest(),
                             evacuees.of(holder, lane),
                             state.pins().on(holder.worker(), lane.id())));
-                    standbys.add(new ClusterSnapshot.Standby(
-                            host,
-                            share.followed()
-                                    .intersect(holder.followed(lane.id()).warm())));
+                    standbys.add(new ClusterSnapshot.Standby(host, copied(holder, lane.id())));
                 }
             }
             List<ClusterSnapshot.Promised> promised = new ArrayList<>();
@@ -139,5 +137,15 @@ public final class Survey {
         }
         return new ClusterSnapshot(
                 hosts, owners.stream().map(loads::overloadBusy).toList(), pictured);
+    }
+
+    /// The bins that a writer follows, and has the files of. One that is late catches up sooner than a copy would.
+    private static BinSet copied(Member holder, LaneId lane) {
+        WorkerMessage.Followed progress = holder.followed(lane);
+        BinSet followed = holder.holding(lane).followed();
+        boolean isOnlyLate = progress.missingBytes() == 0 && progress.standbyBehindMs() > 0;
+        return isOnlyLate
+                ? followed.minus(progress.outdated().minus(progress.warm()))
+                : followed.intersect(progress.warm());
     }
 }
