@@ -9,12 +9,10 @@ import dev.tidewater.core.model.BinSet;
 import dev.tidewater.sim.LoadedScene.Extra;
 import dev.tidewater.sim.LoadedScene.Load;
 import dev.tidewater.sim.cluster.Setup;
-import dev.tidewater.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 
 class LaterPlanTest {
     @Test
-    @KnownBug(id = "restart-1", failsWith = "the bins without a standby")
     void aBinThatReachesALaterPlansDestinationEarlyGetsAStandby() {
         try (LoadedScene scene = new LoadedScene(Setup.standard(2, 1), 1, 8, new Load(Extra.NOTHING, 50, 10, MS, 0))) {
             scene.feed(10);

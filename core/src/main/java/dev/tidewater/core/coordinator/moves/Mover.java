@@ -339,13 +339,16 @@ public final class Mover {
         ledger.decide(new ClusterRecord.StepEnded(move.planId(), move.index(), requireNonNull(move.outcome())));
     }
 
-    /// The bins that each writer follows for the steps under way in a lane, by its id.
+    /// The bins that each writer follows for the steps under way in a lane, by its id. A step may wait for hours
+    /// with bins that have arrived, and those need standbys as any others do.
     public Map<Long, BinSet> following(LaneId lane) {
         Map<Long, BinSet> following = new HashMap<>();
         for (Move move : active) {
             Member destination = move.destination();
             if (destination != null && move.step().lane().equals(lane)) {
-                following.merge(destination.id(), move.step().bins(), BinSet::union);
+                LaneShare held = destination.holding(lane);
+                BinSet arrived = held.head().intersect(held.newest());
+                following.merge(destination.id(), move.step().bins().minus(arrived), BinSet::union);
             }
         }
         return following;
