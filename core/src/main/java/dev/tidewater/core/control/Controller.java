@@ -106,11 +106,11 @@ public final class Controller {
                 sound.add(writer);
             }
         }
-        Peers peers = new Peers(sound, nowMs);
+        Peers peers = new Peers(sound, writers.stream().filter(this::isDemoted).count(), nowMs);
         List<Remedy> remedies = new ArrayList<>();
         if (!fleet.isStarved()) {
             writers.forEach(writer -> judge(writer, fleet, writers, peers, nowMs, remedies));
-            relief.review(fleet, writers, () -> takers(writers, peers), nowMs, remedies);
+            relief.review(fleet, writers, peers, () -> takers(writers, peers), nowMs, remedies);
         }
         if (nowMs - choresMs >= CHORES_MS) {
             choresMs = nowMs;
@@ -119,7 +119,7 @@ public final class Controller {
             demand.add(writers, sound, demotions.workers().size());
             limits = Limits.of(fleet, sound, targetMs);
             hot = sound.stream()
-                    .filter(writer -> relief.isHot(writer.gauge))
+                    .filter(writer -> relief.isHot(writer.gauge, peers))
                     .collect(toMap(
                             writer -> writer.slot.worker(), writer -> writer.gauge.load(), Math::max, TreeMap::new));
             // Its plan would be dropped for a copy's.

@@ -20,6 +20,9 @@ final class Diagnosis {
     private static final double FAR_COSTLIER = 4;
     /// A pause counts from this share of the target, since an output meets one on each of its trips.
     private static final double PAUSE_SHARE = 0.4;
+    /// With each such share of the writers that is demoted, a pause has to be that much longer again. Each demotion
+    /// loads the others, and among shared machines there is always a next worst.
+    private static final double DEMOTED_SHARE = 1 / 30.0;
     /// A thread that is denied this share of the time is hardly running. A sleep hides up to half of a stop.
     private static final double MOSTLY_DENIED = 0.35;
     /// One that is denied so much of the time for which it has work is no chance, however busy the machines are.
@@ -69,7 +72,8 @@ final class Diagnosis {
         boolean isGrave = isStarvedAlone(denied, peers);
         long pauseMs = owner.mean(0, reports, Vitals::pauseMs);
         if (!(isGrave ? isStopped || standsOut(owner, few, peers) : pauses(owner, Gauge.KEPT) >= 0.8 * Gauge.KEPT)
-                || pauseMs <= LATER * peers.median(Figure.PAUSE_MS)) {
+                || pauseMs <= LATER * peers.median(Figure.PAUSE_MS)
+                || isOneOfMany(owner, pauseMs, peers)) {
             return Optional.empty();
         }
         // A call that blocks stops the standby too. But no call keeps a thread from being woken.
@@ -82,6 +86,13 @@ final class Diagnosis {
                         isGrave ? Verdict.CRIPPLED : Verdict.ERRATIC,
                         "%s, and its thread keeps being stopped for %d ms"
                                 .formatted(Bottleneck.PROCESSOR.text(), pauseMs)));
+    }
+
+    /// Whether so many are demoted that it is better borne, as it is if it has had half of its last second.
+    private boolean isOneOfMany(Gauge owner, long pauseMs, Peers peers) {
+        return peers.demotedShare() > 0
+                && pauseMs <= PAUSE_SHARE * targetMs * (1 + peers.demotedShare() / DEMOTED_SHARE)
+                && owner.share(owner.covering(1_000), Effort::deniedUs) < 0.5;
     }
 
     /// Whether it has hardly run since the first of some reports, and not because of one pause.

@@ -142,6 +142,13 @@ final class Gauge {
         return share(reports, effort -> effort.deniedUs() + effort.diskUs());
     }
 
+    /// The share of a core that its own bins have used in the last ten seconds, without the time that it was denied.
+    double work() {
+        double awake = share(KEPT, effort -> effort.eventsUs() + effort.backgroundUs() + effort.standbyUs());
+        double running = Math.max(0, awake - share(KEPT, Effort::deniedUs));
+        return awake > 0 ? share(KEPT, effort -> effort.eventsUs() + effort.backgroundUs()) * running / awake : 0;
+    }
+
     /// What an item of its own bins has cost it, with any wait for a core or a disk.
     double ownCostUs(int reports) {
         return sum(reports, Vitals::ownUs)

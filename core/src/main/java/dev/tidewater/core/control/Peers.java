@@ -1,5 +1,6 @@
 package dev.tidewater.core.control;
 
+import dev.tidewater.core.message.Effort;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ final class Peers {
         WORST_MS((seen, reports) -> seen.gauge.mean(0, reports, Vitals::worstMs)),
         /// The share of its time in which it waited for a core or a disk.
         WAITING((seen, reports) -> seen.gauge.waiting(reports)),
+        DENIED((seen, reports) -> seen.gauge.share(reports, Effort::deniedUs)),
         STANDBYS_BEHIND_MS((seen, _) -> seen.seat.standbysBehindMs()),
         /// A standby does without small batches and waits for the disk, so its own bins may show more of the cost.
         COST_US((seen, reports) -> Math.max(seen.gauge.ownCostUs(reports), seen.gauge.standbyCostUs(reports)));
@@ -32,11 +34,20 @@ final class Peers {
 
     private final List<Watched> owners;
     private final long nowMs;
+    private final double demotedShare;
     private final Map<Figure, Double> medians = new EnumMap<>(Figure.class);
+    private double meanWork = Double.NaN;
 
-    Peers(List<Watched> owners, long nowMs) {
+    /// @param demoted how many writers are known to be slow
+    Peers(List<Watched> owners, long demoted, long nowMs) {
+        this.demotedShare = Math.max(0, demoted - 1) / (double) Math.max(1, owners.size() + demoted);
         this.owners = owners;
         this.nowMs = nowMs;
+    }
+
+    /// The share of all writers that are known to be slow, besides the first.
+    double demotedShare() {
+        return demotedShare;
     }
 
     /// The worse of its last two reports and its last two seconds, so that a fault that all have just met shows.
@@ -61,6 +72,17 @@ final class Peers {
 
     double worst(List<Watched> some, Figure figure) {
         return some.stream().mapToDouble(peer -> of(peer, figure)).max().orElse(Double.POSITIVE_INFINITY);
+    }
+
+    /// See [Gauge#work].
+    double meanWork() {
+        if (Double.isNaN(meanWork)) {
+            meanWork = owners.stream()
+                    .mapToDouble(peer -> peer.gauge.work())
+                    .average()
+                    .orElse(0);
+        }
+        return meanWork;
     }
 
     /// The load that each would have if so many fewer shared it all.

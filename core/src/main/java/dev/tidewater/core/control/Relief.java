@@ -37,6 +37,9 @@ final class Relief {
     /// Nor is it while the thread is denied this share of its time, as when a neighbour takes its core for a moment.
     private static final double CROWDED = 0.2;
 
+    /// Where most threads are, any may be full for a while. One is then hot only with so many times their mean work.
+    private static final double MORE_WORK = 1.3;
+
     /// Events that take this share of a thread are about to queue, though they may not be late yet.
     private static final double SATURATED = 0.85;
 
@@ -56,9 +59,14 @@ final class Relief {
         this.targetMs = targetMs;
     }
 
+    boolean isHot(Gauge gauge, Peers peers) {
+        return isFull(gauge)
+                && (peers.median(Peers.Figure.DENIED) <= CROWDED || gauge.work() > MORE_WORK * peers.meanWork());
+    }
+
     /// A writer that is late or saturated has to be busy for less time, and may have a lower load, since it has shown
     /// the harm.
-    boolean isHot(Gauge gauge) {
+    private boolean isFull(Gauge gauge) {
         if (gauge.busyReports() < 3) {
             return false;
         }
@@ -83,22 +91,28 @@ final class Relief {
         return gauge.busyReports() >= gauge.covering(LASTING_MS) && gauge.load() > Shedding.HOT;
     }
 
-    private boolean hasExcess(Watched writer, Fleet fleet) {
+    private boolean hasExcess(Watched writer, Fleet fleet, Peers peers) {
         if (writer.seat.bins() == 0) {
             return false;
         }
         return switch (writer.verdict) {
-            case null -> fleet.hasAutopilot() && writer.seat.isJudged() && isHot(writer.gauge);
-            case COSTLY -> isHot(writer.gauge);
+            case null -> fleet.hasAutopilot() && writer.seat.isJudged() && isHot(writer.gauge, peers);
+            case COSTLY -> isFull(writer.gauge);
             case ERRATIC, CRIPPLED -> true;
         };
     }
 
     /// @param takers those that may be given bins
-    void review(Fleet fleet, List<Watched> writers, Supplier<List<Watched>> takers, long nowMs, List<Remedy> remedies) {
+    void review(
+            Fleet fleet,
+            List<Watched> writers,
+            Peers peers,
+            Supplier<List<Watched>> takers,
+            long nowMs,
+            List<Remedy> remedies) {
         List<Watched> due = new ArrayList<>();
         for (Watched writer : writers) {
-            if (!hasExcess(writer, fleet)) {
+            if (!hasExcess(writer, fleet, peers)) {
                 writer.stuckSinceMs = writer.gauge.isSettled() ? Long.MAX_VALUE : writer.stuckSinceMs;
             } else if (nowMs >= writer.dueMs) {
                 due.add(writer);

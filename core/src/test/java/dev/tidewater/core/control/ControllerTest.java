@@ -101,6 +101,24 @@ class ControllerTest {
         assertThat(fleet.remedies).filteredOn(Remedy.Demote.class::isInstance).hasSize(1);
     }
 
+    @Test
+    void amongManyThatStutterOnlyAFewAreDemotedButAStoppedOneAlwaysIs() {
+        ModelFleet shared = new ModelFleet(48, 4, 0.2, 1);
+        shared.run(20_000);
+        for (int each = 0; each < 10; each++) {
+            shared.machines.get(4 * each).slowdown = 1.6;
+            shared.machines.get(4 * each).pauseMs = 50;
+            shared.run(12_000);
+        }
+        assertThat(shared.machines).filteredOn(machine -> machine.isDemoted).hasSize(4);
+
+        Machine stopped = shared.machines.getLast();
+        stopped.slowdown = 10;
+        stopped.pauseMs = 45;
+        shared.run(1_000);
+        assertThat(stopped.bins).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aWorkerThatIsWellAgainGetsItsShareBackInAMinuteOrInSecondsIfItIsNeeded(boolean isNeeded) {
