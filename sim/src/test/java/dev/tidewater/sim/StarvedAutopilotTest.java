@@ -32,7 +32,7 @@ class StarvedAutopilotTest {
     }
 
     private void starve(Machine machine) {
-        Runnable cure = machine.throttle(dice.between(4, 12) * 5 * MS);
+        Runnable cure = machine.throttle(5 * MS * dice.between(4, 12));
         scene.scheduler.after(dice.between(2_000, 8_000) * MS, () -> {
             cure.run();
             starve(machine);

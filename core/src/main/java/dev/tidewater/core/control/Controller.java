@@ -106,7 +106,7 @@ public final class Controller {
                 sound.add(writer);
             }
         }
-        Peers peers = new Peers(sound, writers.stream().filter(this::isDemoted).count(), nowMs);
+        Peers peers = new Peers(sound, writers.stream().filter(this::isDemoted).count(), fleet.usualP99Ms(), nowMs);
         List<Remedy> remedies = new ArrayList<>();
         if (!fleet.isStarved()) {
             writers.forEach(writer -> judge(writer, fleet, writers, peers, nowMs, remedies));
@@ -148,7 +148,7 @@ public final class Controller {
             return;
         }
         Finding finding = diagnosis
-                .judge(writer.gauge, peers, () -> standbysOf(writer, fleet, nowMs))
+                .judge(writer, peers, () -> standbysOf(writer, fleet, nowMs))
                 .orElse(null);
         if (finding == null || !(isDemoted(writer) || maySpare(finding, writers, peers))) {
             return;

@@ -52,14 +52,15 @@ final class Diagnosis {
         this.targetMs = targetMs;
     }
 
-    Optional<Finding> judge(Gauge owner, Peers peers, Supplier<Standbys> standbys) {
-        return stutter(owner, peers, standbys)
+    Optional<Finding> judge(Watched writer, Peers peers, Supplier<Standbys> standbys) {
+        Gauge owner = writer.gauge;
+        return stutter(owner, writer.hasCopied(), peers, standbys)
                 .or(() -> lateness(owner, peers, standbys))
                 .filter(_ -> !owner.isBackFromOneStall());
     }
 
     /// Its thread is stopped again and again. Most mild spells end within ten seconds, so those are waited out.
-    private Optional<Finding> stutter(Gauge owner, Peers peers, Supplier<Standbys> standbys) {
+    private Optional<Finding> stutter(Gauge owner, boolean hasCopied, Peers peers, Supplier<Standbys> standbys) {
         int run = owner.run(this::hasPause);
         int few = Math.max(FEW, owner.covering(FEW_MS));
         boolean isStopped = isStopped(owner, Math.min(run, few));
@@ -73,7 +74,7 @@ final class Diagnosis {
         long pauseMs = owner.mean(0, reports, Vitals::pauseMs);
         if (!(isGrave ? isStopped || standsOut(owner, few, peers) : pauses(owner, Gauge.KEPT) >= 0.8 * Gauge.KEPT)
                 || pauseMs <= LATER * peers.median(Figure.PAUSE_MS)
-                || isOneOfMany(owner, pauseMs, peers)) {
+                || isBorne(owner, hasCopied, pauseMs, peers)) {
             return Optional.empty();
         }
         // A call that blocks stops the standby too. But no call keeps a thread from being woken.
@@ -88,10 +89,14 @@ final class Diagnosis {
                                 .formatted(Bottleneck.PROCESSOR.text(), pauseMs)));
     }
 
-    /// Whether so many are demoted that it is better borne, as it is if it has had half of its last second.
-    private boolean isOneOfMany(Gauge owner, long pauseMs, Peers peers) {
-        return peers.demotedShare() > 0
-                && pauseMs <= PAUSE_SHARE * targetMs * (1 + peers.demotedShare() / DEMOTED_SHARE)
+    /// A demotion has all that the writer holds copied again. So one that has had half of its last second is borne if
+    /// its own copies may be the cause, if output waits far longer for other things, or if many are demoted.
+    private boolean isBorne(Gauge owner, boolean hasCopied, long pauseMs, Peers peers) {
+        double times = Math.max(1, peers.usualP99Ms() / (double) targetMs)
+                * (1 + peers.demotedShare() / DEMOTED_SHARE)
+                * (hasCopied ? LATER : 1);
+        return times > 1
+                && pauseMs <= times * PAUSE_SHARE * targetMs
                 && owner.share(owner.covering(1_000), Effort::deniedUs) < 0.5;
     }
 

@@ -14,6 +14,7 @@ public interface Fleet {
     /// @param accepts whether it may be given bins, if it is not slow
     /// @param isJudged whether its figures say anything about its machine, as they do not while its code is cold
     /// @param isReceiving whether steps to it are under way
+    /// @param isCopying whether it is fetching bins' files
     /// @param standbysBehindMs how much of their lanes the bins lack that it stands by for
     /// @param restartedMs when its process replaced another, or long ago
     record Seat(
@@ -22,6 +23,7 @@ public interface Fleet {
             boolean accepts,
             boolean isJudged,
             boolean isReceiving,
+            boolean isCopying,
             long standbysBehindMs,
             long restartedMs) {}
 
@@ -57,6 +59,9 @@ public interface Fleet {
 
     /// For all bins of all lanes, as [OwnedBin#work] but over some seconds.
     Map<LaneId, float[]> work();
+
+    /// The median of the writers' p99, from an event's append until its output is acknowledged.
+    long usualP99Ms();
 
     /// Whether bins may leave a writer that is not slow.
     boolean hasAutopilot();

@@ -35,14 +35,21 @@ final class Peers {
     private final List<Watched> owners;
     private final long nowMs;
     private final double demotedShare;
+    private final long usualP99Ms;
     private final Map<Figure, Double> medians = new EnumMap<>(Figure.class);
     private double meanWork = Double.NaN;
 
     /// @param demoted how many writers are known to be slow
-    Peers(List<Watched> owners, long demoted, long nowMs) {
+    Peers(List<Watched> owners, long demoted, long usualP99Ms, long nowMs) {
+        this.usualP99Ms = usualP99Ms;
         this.demotedShare = Math.max(0, demoted - 1) / (double) Math.max(1, owners.size() + demoted);
         this.owners = owners;
         this.nowMs = nowMs;
+    }
+
+    /// See [Fleet#usualP99Ms].
+    long usualP99Ms() {
+        return usualP99Ms;
     }
 
     /// The share of all writers that are known to be slow, besides the first.

@@ -27,10 +27,11 @@ final class Watched {
     private long writer;
     private double promisedLoad;
     private long promisedMs = NEVER;
+    private long copyingMs = NEVER;
 
     Watched(Slot slot) {
         this.slot = slot;
-        this.seat = new Fleet.Seat(slot, 0, false, false, false, 0, NEVER);
+        this.seat = new Fleet.Seat(slot, 0, false, false, false, false, 0, NEVER);
     }
 
     void onReport(long from, Vitals report) {
@@ -48,8 +49,14 @@ final class Watched {
         if (latest.isReceiving() && nowMs - promisedMs < SHOWING_MS) {
             promisedMs = nowMs;
         }
+        copyingMs = latest.isCopying() ? nowMs : copyingMs;
         seat = latest;
         seenMs = nowMs;
+    }
+
+    /// Whether it has fetched files within the time that its gauge covers.
+    boolean hasCopied() {
+        return seenMs - copyingMs < 1_000L * Gauge.KEPT / Gauge.SECOND;
     }
 
     /// Its load once it has the bins that are on their way to it.

@@ -101,6 +101,22 @@ class ControllerTest {
         assertThat(fleet.remedies).filteredOn(Remedy.Demote.class::isInstance).hasSize(1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 20", "false, 140"})
+    void aStutterIsBorneWhileTheWorkerCopiesOrAllOutputIsFarLater(boolean isCopying, long usualP99Ms) {
+        first.isCopying = isCopying;
+        fleet.usualP99Ms = usualP99Ms;
+        first.slowdown = 1.7;
+        first.pauseMs = 35;
+        fleet.run(30_000);
+        assertThat(first.isDemoted).isFalse();
+
+        first.isCopying = false;
+        fleet.usualP99Ms = 20;
+        fleet.run(11_000);
+        assertThat(first.isDemoted).isTrue();
+    }
+
     @Test
     void amongManyThatStutterOnlyAFewAreDemotedButAStoppedOneAlwaysIs() {
         ModelFleet shared = new ModelFleet(48, 4, 0.2, 1);

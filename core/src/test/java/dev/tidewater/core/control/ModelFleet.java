@@ -46,6 +46,7 @@ final class ModelFleet implements Fleet {
 
         double behindMs;
         boolean isDemoted;
+        boolean isCopying;
 
         private final double[] ownedByZone = new double[ZONES];
         private final double[] followedByZone = new double[ZONES];
@@ -119,6 +120,7 @@ final class ModelFleet implements Fleet {
     final List<Moved> moves = new ArrayList<>();
     final List<Remedy> remedies = new ArrayList<>();
     boolean hasAutopilot = true;
+    long usualP99Ms = 20;
     long nowMs;
 
     final Controller controller;
@@ -305,7 +307,8 @@ final class ModelFleet implements Fleet {
     public List<Seat> seats() {
         List<Seat> seats = new ArrayList<>(machines.size());
         for (Machine machine : machines) {
-            seats.add(new Seat(machine.slot, machine.bins.size(), true, true, machine.incoming > 0, 0, -1));
+            seats.add(new Seat(
+                    machine.slot, machine.bins.size(), true, true, machine.incoming > 0, machine.isCopying, 0, -1));
         }
         return seats;
     }
@@ -339,6 +342,11 @@ final class ModelFleet implements Fleet {
             work.computeIfAbsent(laneOf(bin), _ -> new float[binsPerLane])[numberOf(bin)] = (float) bin.load();
         }
         return work;
+    }
+
+    @Override
+    public long usualP99Ms() {
+        return usualP99Ms;
     }
 
     @Override

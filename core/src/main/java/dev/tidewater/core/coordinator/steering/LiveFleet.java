@@ -38,6 +38,7 @@ record LiveFleet(
         Set<Member> takers,
         List<Step> promised,
         Pins pins,
+        long usualP99Ms,
         boolean hasAutopilot)
         implements Fleet {
     @Override
@@ -50,6 +51,7 @@ record LiveFleet(
                         takers.contains(member),
                         !coldCode.isCold(member),
                         receiving.contains(member.slot()),
+                        member.heartbeat().followed().stream().anyMatch(lane -> lane.missingBytes() > 0),
                         member.heartbeat().followed().stream()
                                 .mapToLong(WorkerMessage.Followed::standbyBehindMs)
                                 .reduce(0, Math::max),

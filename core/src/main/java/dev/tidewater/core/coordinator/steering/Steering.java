@@ -15,6 +15,7 @@ import dev.tidewater.core.coordinator.planning.Pinning;
 import dev.tidewater.core.coordinator.planning.RemedyPlanner;
 import dev.tidewater.core.coordinator.view.ControlView;
 import dev.tidewater.core.coordinator.view.TopView;
+import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import java.time.Duration;
@@ -50,6 +51,8 @@ public final class Steering {
     private long reviewedMs = Long.MIN_VALUE / 2;
     /// Whether a writer has reported early since then.
     private boolean isAlarmed;
+
+    private long usualP99Ms;
 
     public Steering(
             CoordinatorContext context,
@@ -102,9 +105,14 @@ public final class Steering {
     }
 
     public void everySecond() {
-        coldCode.noteInput(roster.responsive().stream()
+        long[] p99sUs = roster.responsive().stream()
                 .flatMap(member -> loads.last(member).stream())
-                .anyMatch(load -> load.eventsPerSecond() > 0));
+                .filter(load -> load.eventsPerSecond() > 0)
+                .mapToLong(WorkerMessage.Load::p99Us)
+                .sorted()
+                .toArray();
+        coldCode.noteInput(p99sUs.length > 0);
+        usualP99Ms = p99sUs.length == 0 ? 0 : p99sUs[(p99sUs.length - 1) / 2] / 1_000;
     }
 
     /// Returns whether a review was due. Each has to see the steps of the one before.
@@ -124,6 +132,7 @@ public final class Steering {
                 Set.copyOf(planner.takers()),
                 planner.promised(),
                 ledger.state().pins(),
+                usualP99Ms,
                 planner.hasAutopilot());
         List<Remedy.Hand> hands = new ArrayList<>();
         for (Remedy remedy : controller.review(fleet, clock.nowMs())) {
