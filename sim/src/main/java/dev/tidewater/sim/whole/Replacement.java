@@ -106,12 +106,13 @@ record Replacement(Deployment job, Dice dice, Erasures erasures) {
         int lanes = first.lanes() * dice.between(1, 2);
         int exchangeLanes = first.exchangeLanes() * dice.oneOf(1, 1, 2);
         JobSpec sized = new JobSpec(
-                lanes,
-                lanes * dice.between(1, 4),
-                exchangeLanes,
-                exchangeLanes * dice.between(1, 3),
-                "secret" + dice.anyLong(),
-                handover.bridgeStarts(declared, List.of()));
+                        lanes,
+                        lanes * dice.between(1, 4),
+                        exchangeLanes,
+                        exchangeLanes * dice.between(1, 3),
+                        "secret" + dice.anyLong(),
+                        handover.bridgeStarts(declared, List.of()))
+                .withStrands(old.spec().strands());
         Restoration start = new Restoration(
                 "",
                 savepoint.id(),

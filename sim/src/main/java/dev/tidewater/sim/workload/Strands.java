@@ -4,15 +4,14 @@ import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.sim.world.Dice;
 
-/// Says which runs divide their bins into strands. Every kind of run has a million such seeds, which begin 50 million
-/// after its first.
+/// Says which runs divide their bins into strands: those of any kind whose seed has an 8 in the place of millions.
 public final class Strands {
-    public static final long FIRST_SEED = 50_000_000;
+    public static final long FIRST_SEED = 8_000_000;
 
     private Strands() {}
 
     public static boolean areIn(long seed) {
-        return seed % (2 * FIRST_SEED) / 1_000_000 == FIRST_SEED / 1_000_000;
+        return seed / 1_000_000 % 10 == FIRST_SEED / 1_000_000;
     }
 
     /// The spec that the seed's run has in place of one that it has drawn. Only a new job can have strands.

@@ -79,7 +79,7 @@ final class Lookahead {
         int count = 0;
         for (told = first; told < block.count() && count < keyHashes.length; told++) {
             Holding holding = members.get(block.bin(told));
-            if (holding != null && !Detour.hasApplied(holding, block.offset(told))) {
+            if (holding != null && !Detour.hasApplied(holding, block, told)) {
                 keyHashes[count++] = block.keyHash(told);
             }
         }

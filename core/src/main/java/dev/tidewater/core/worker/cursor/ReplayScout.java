@@ -71,9 +71,9 @@ final class ReplayScout implements AutoCloseable {
 
     private void rehearse(InputRecord record) {
         Holding holding = record.isTick() ? null : members.get(record.bin());
-        if (holding != null && !Detour.hasApplied(holding, record.offset())) {
+        if (holding != null && !Detour.hasApplied(holding, record)) {
             Holding.Copy copy = requireNonNull(holding.copy());
-            if (!intake.rehearse(copy.bin, record, copy.timeMs())
+            if (!intake.rehearse(copy.bin, record, copy.latestMs())
                     && copy.bin.cells().hasStartedFetch()) {
                 cold.addLast(record.offset());
             }

@@ -48,7 +48,7 @@ final class SuspectSearch {
     private void pass(InputRecord record, Foresight foresight, BooleanSupplier hasTime) {
         timeMs = foresight.timeAt(record, timeMs);
         Holding holding = members.get(record.bin());
-        if (timeMs == Long.MAX_VALUE || holding == null || Detour.hasApplied(holding, record.offset())) {
+        if (timeMs == Long.MAX_VALUE || holding == null || Detour.hasApplied(holding, record)) {
             return;
         }
         Bin bin = CursorMembers.binOf(holding);
