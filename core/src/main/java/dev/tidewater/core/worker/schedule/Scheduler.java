@@ -60,6 +60,7 @@ public final class Scheduler {
             Arrays.stream(Share.values()).map(RunQueue::new).toArray(RunQueue[]::new);
 
     private Mode mode = Mode.EVEN;
+    private long cycle;
     private long cycleStartNs;
     private long firstRoundNs;
     private int rounds;
@@ -98,6 +99,11 @@ public final class Scheduler {
         return mode;
     }
 
+    /// The number of the present duty cycle.
+    public long cycle() {
+        return cycle;
+    }
+
     /// Says whether the machine has an idle core, so that standbys may take all of this thread's spare time.
     public void setCoreToSpare(boolean hasOne) {
         hasCoreToSpare = hasOne;
@@ -106,6 +112,7 @@ public final class Scheduler {
     public void beginCycle(Mode next, long nowNs) {
         spareNs = Math.min(spareNs + (long) ((nowNs - cycleStartNs) * BUSIEST), LONGEST_NS / PARTS);
         queueOf(Share.STANDBYS).usedNs += wasForStandbys ? nowNs - cycleStartNs : 0;
+        cycle++;
         cycleStartNs = nowNs;
         mode = next;
         clear();
