@@ -12,6 +12,7 @@ import dev.tidewater.core.coordinator.load.Loads;
 import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
+import dev.tidewater.core.ledger.Marks;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.ledger.Transfer;
 import dev.tidewater.core.message.WorkerMessage.Followed;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 ///
 /// How far it has got and how it ends are read from the lane's ledger, so a new leader loses nothing.
 public final class Move {
+    /// A hot worker is relieved long before it lags by this much.
+    private static final long LONG_BACKLOG_MS = 15_000;
+
     /// How long before a planned time the bins are assigned. Until then the step can still be cancelled.
     /// A source's timestamps may take a job's time ahead of the clock, and that much is added.
     private static final long LEAD_MS = 500;
@@ -353,7 +357,7 @@ public final class Move {
             lacksCapacity = true;
             setAsideMs = requireNonNullElse(setAsideMs, clock.nowMs());
             enter(Phase.COPYING, waitingFor);
-        } else if (!(isReady || isNearEnough(followed)) || !roster.isResponsive(to)) {
+        } else if (!(isReady || isNearEnough(followed)) || wouldSetBack(bins, followed) || !roster.isResponsive(to)) {
             long missingMb = Math.ceilDiv(followed.missingBytes(), 1 << 20);
             enter(Phase.COPYING, to.worker() + (missingMb > 0 ? " to copy " + missingMb + " MiB" : " to catch up"));
         } else if (!mayCommit || isPausedBeforeItsTime()) {
@@ -445,6 +449,18 @@ public final class Move {
                 && behindMs < 2 * sourceLagMs()
                 && catchUp.isGaining()
                 && followed.outdated().intersect(step.bins()).isEmpty();
+    }
+
+    /// Whether a follower in a long backlog has yet to reach what has been sent. A replay gets no checkpoint, so bins
+    /// that were handed on amid each one would begin at the same place for ever.
+    private boolean wouldSetBack(BinSet bins, Followed followed) {
+        Long behindMs = followed.behindMs();
+        if (behindMs == null || behindMs <= LONG_BACKLOG_MS) {
+            return false;
+        }
+        Marks marks = lane.ledger().marks();
+        long reachedMs = clock.wallMs() - behindMs + Followed.WARM_MS;
+        return bins.stream().anyMatch(bin -> marks.place(bin) != null && marks.timeMs(bin) > reachedMs);
     }
 
     /// A follower does nearly all of an owner's work, so following is the test of what a destination can carry.
