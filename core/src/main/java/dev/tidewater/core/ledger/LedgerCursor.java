@@ -47,6 +47,8 @@ public final class LedgerCursor<R> {
     private long summaryOffset;
     private long summarizedTo;
     private boolean passesSummaries;
+    private boolean readsRemains;
+    private boolean lacksStart;
 
     /// @param jump replaces the caller's state with that of a [Summary]
     public LedgerCursor(Log log, Partition partition, Class<R> type, Consumer<R> jump) {
@@ -59,6 +61,23 @@ public final class LedgerCursor<R> {
     /// Has it read a summary only to jump to it, for a caller that neither appends summaries nor trims.
     public void passSummaries() {
         passesSummaries = true;
+    }
+
+    /// Has it read what is left of a ledger that has lost both its start and its summaries, for a caller that heeds
+    /// [#lacksStart].
+    public void readRemains() {
+        readsRemains = true;
+    }
+
+    /// Whether the caller's state lacks records that no summary covers. No summary is due meanwhile.
+    public boolean lacksStart() {
+        return lacksStart;
+    }
+
+    /// Hears that a record has replaced that state. Other readers need a summary of it at once.
+    public void onReplaced() {
+        summaryOffset = lacksStart ? Integer.MIN_VALUE : summaryOffset;
+        lacksStart = false;
     }
 
     /// The offset of the first record that has been neither returned nor jumped over.
@@ -83,7 +102,7 @@ public final class LedgerCursor<R> {
 
     /// Whether enough records have passed for the leader to append a summary.
     public boolean isSummaryDue(int interval) {
-        return position - summaryOffset >= interval;
+        return !lacksStart && position - summaryOffset >= interval;
     }
 
     /// Returns the offset that a summary made now folds to. The next one is due an interval later.
@@ -157,6 +176,11 @@ public final class LedgerCursor<R> {
         if (records.position() < end || !records.atEnd()) {
             return false;
         }
+        if (end - lookBack <= start && readsRemains && position == 0) {
+            lacksStart = true;
+            beginAt(start);
+            return true;
+        }
         if (end - lookBack <= start) {
             throw new TrimmedException(
                     partition + " has lost its records before offset " + start + ", and holds no summary of them",
@@ -172,10 +196,15 @@ public final class LedgerCursor<R> {
             return false;
         }
         jump.accept(record);
-        position = summary.foldsTo();
+        lacksStart = false;
+        beginAt(summary.foldsTo());
+        return true;
+    }
+
+    private void beginAt(long offset) {
+        position = offset;
         lookBack = 0;
         closeReader();
-        return true;
     }
 
     private LogReader open(long offset) {

@@ -34,6 +34,17 @@ public final class LedgerReader {
         cursor.passSummaries();
     }
 
+    /// See [LedgerCursor#readRemains].
+    public LedgerReader readingRemains() {
+        cursor.readRemains();
+        return this;
+    }
+
+    /// Whether [#ledger] lacks records that no summary covers, until a loss has been accepted.
+    public boolean lacksStart() {
+        return cursor.lacksStart();
+    }
+
     /// The offset of the first record that has not been applied.
     public long position() {
         return cursor.position();
@@ -72,9 +83,14 @@ public final class LedgerReader {
     /// Applies the next record and returns it, or returns null if none has arrived.
     public @Nullable Entry next() {
         LedgerCursor.Read<LedgerRecord> read = cursor.next();
-        return read == null
-                ? null
-                : new Entry(read.offset(), read.timestampMs(), read.record(), ledger.apply(read.record()));
+        if (read == null) {
+            return null;
+        }
+        LaneLedger.Verdict verdict = ledger.apply(read.record());
+        if (verdict.valid() && read.record() instanceof LedgerRecord.Resumed) {
+            cursor.onReplaced();
+        }
+        return new Entry(read.offset(), read.timestampMs(), read.record(), verdict);
     }
 
     /// Stops fetching until [#next] is called again. It may then jump over records until it has caught up.
