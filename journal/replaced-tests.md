@@ -487,3 +487,13 @@ The reader wrote none of these changes, and read their diffs without running the
 | `DashboardInTroubleTest` injects `resizedMs` | As strict. |
 | `ArchitectureTest` lets `steering` use `view` | Looser by that one dependency, which the other deciding parts have too. |
 | `MoveBudgetTest`, and seven tests that call `applyDue` | Only arguments have changed. |
+
+### What became of the weaker ones
+
+| Check | What was done |
+|---|---|
+| `SharedFilesTest` | **Its load is back,** with its former rate of checkpoints. The first form had passed by a second: it let bin 3, which has five of the eight hot keys, be renewed again just before its quiet span began. Now each bin is renewed exactly once in 30 s, and in the next 50 s only bin 3 may be, once. |
+| `JsonValuesTest`, for crate-6 | **Put back** as an expected failure, with its row among the known issues. |
+| `OpenSendersAreAwaited` | **Tightened.** A record that is relayed after its sender has delivered must equal one that the sender has appended itself. No fault was planted for that. |
+| `Retries`, in the run with everything | **Tightened.** It no longer excuses [resend-1](bugs/resend-1.md). |
+| `CopiesAreExact` no longer sorts the staged records by incarnation | Sound, by a reader who did not write it. It now demands the log's order, which is the right one after an undone resize. Its test for a subsequence is the same. If a restore moves a key to a staged partition with a lower number, it would raise a false alarm. |
