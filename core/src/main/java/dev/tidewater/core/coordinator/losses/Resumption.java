@@ -290,7 +290,7 @@ final class Resumption {
         Partition ledger = damage.layout().ledger(lane.id());
         Logbook.LanePage page = logbook.page(lane.id());
         Landmark read = page == null || !damage.hasGoneBack(ledger) ? null : page.ledger();
-        return page != null && read != null && remains.hasLost(new Sighting(ledger, read))
+        return page != null && (lane.lacksStart() || (read != null && remains.hasLost(new Sighting(ledger, read))))
                 ? new Widening(damage.layout().stage(lane.id().stage()))
                         .of(page.footing())
                         .knowing(own)
