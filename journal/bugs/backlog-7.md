@@ -30,9 +30,11 @@ A follower that is over 15 s behind now has to reach the bins' last mark first. 
 | a2bd6eb5 | 4,000 | It did not resume in 120 s, and a lane's checkpoints had stayed damaged. |
 | The first fix | 4,000 | It did not resume in 120 s. The checkpoints healed. |
 | The same, and a first form of the second that left "near enough" alone | 2,000 | The same. |
+| Both fixes | 2,000 | It did not resume in 120 s, and checkpoints had stayed damaged. The lanes' first bins changed hands at most once in the six minutes after the last fault. |
 
 Both causes are in 0.6.0's code too. In single samples of a backlog, its writers took about 230 µs of processor time for each input, and those of the present job 400 to 600.
 So the job has probably grown heavier, but these runs do not tell the job's part from the engine's. At that cost, 1.7 cores cannot carry 4,000 events/s.
+Standbys, followers and replays may explain why they do not carry 2,000 either, but that was not shown. The machine's load differed between the runs, and none of ours was checked to its end.
 
 ## What is left
 
