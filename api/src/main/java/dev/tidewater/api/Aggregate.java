@@ -63,13 +63,13 @@ public record Aggregate<V, A>(
 
     /// Lists the `count` greatest values, the greatest first. Of two that tie, the one that came earlier goes first.
     public static <V> Aggregate<V, List<V>> top(int count, Comparator<? super V> order, Codec<V> codec) {
-        return new Ranking<V>(count, order, _ -> new Object()).aggregate(codec, value -> value);
+        return new Ranking<V>(count, order, null, value -> value).aggregate(codec);
     }
 
     /// The same, but lists only the greatest of the values whose ids are `equals`.
     public static <V> Aggregate<V, List<V>> top(
             int count, Comparator<? super V> order, Function<V, ?> id, Codec<V> codec) {
-        return new Ranking<>(count, order, id).aggregateAsStored(codec);
+        return new Ranking<>(count, order, id, Ranking.asStored(codec)).aggregate(codec);
     }
 
     /// Makes a total of each value, and merges that into the window's. The merge may change and return either total.

@@ -35,13 +35,19 @@ record ListCodec<T>(Codec<T> element) implements Codec<List<T>> {
         List<T> values = new ArrayList<>();
         ByteBuffer in = ByteBuffer.wrap(bytes, offset, length);
         while (in.hasRemaining()) {
-            int size = in.remaining() < Integer.BYTES ? -1 : in.getInt();
-            if (size < 0 || size > in.remaining()) {
-                throw new IllegalArgumentException("element " + values.size() + " of the list is cut short");
-            }
+            int size = nextLength(in, values.size());
             values.add(element.decode(bytes, in.position(), size));
             in.position(in.position() + size);
         }
         return values;
+    }
+
+    /// Reads the length of the element with an index.
+    static int nextLength(ByteBuffer in, int index) {
+        int length = in.remaining() < Integer.BYTES ? -1 : in.getInt();
+        if (length < 0 || length > in.remaining()) {
+            throw new IllegalArgumentException("element " + index + " of the list is cut short");
+        }
+        return length;
     }
 }

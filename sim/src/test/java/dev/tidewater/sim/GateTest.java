@@ -1,5 +1,6 @@
 package dev.tidewater.sim;
 
+import static dev.tidewater.sim.world.Scheduler.MS;
 import static dev.tidewater.sim.world.Scheduler.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,11 +10,16 @@ import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.SourceOrder;
+import dev.tidewater.sim.LoadedScene.Extra;
+import dev.tidewater.sim.LoadedScene.Load;
+import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.invariant.Ledgers;
 import dev.tidewater.sim.log.SimPartition;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /// Well-placed events of a source that takes any partitioner wait in the log, and not in agendas.
 class GateTest {
@@ -104,6 +110,27 @@ class GateTest {
             assertThat(run.cluster.leader().latency().getLast().lagMs()).isGreaterThan(5_000);
             assertThat(run.cluster.leader().status().problems())
                     .anyMatch(problem -> problem.startsWith("in has waited"));
+        }
+    }
+
+    /// About 270 timers or windows of 4 ms each fall due together, on one thread. A frontier then takes a few long cycles.
+    @ParameterizedTest
+    @EnumSource(names = {"TIMERS", "WINDOWS"})
+    void eventsPassAClosingAsADeclaredSourcesDo(Extra extra) {
+        assertThat(longestWaitMs(extra, Partitioning.ANY)).isLessThan(longestWaitMs(extra, Partitioning.JAVA) + 120);
+    }
+
+    private static long longestWaitMs(Extra extra, Partitioning partitioning) {
+        Load load = new Load(extra, 400, 100, MS / 10, 4 * MS);
+        try (LoadedScene scene = new LoadedScene(Setup.standard(1, 1).withStandbys(0), 2, 64, load, partitioning)) {
+            scene.feed(6);
+            long fromMs = scene.nowMs();
+            scene.feed(11);
+
+            assertThat(scene.waitMs(LoadedScene.EXTRAS, 1, fromMs, scene.nowMs()))
+                    .as("the closing's length")
+                    .isGreaterThan(1_000);
+            return scene.waitMs(LoadedScene.ANSWERS, 1, fromMs, scene.nowMs());
         }
     }
 }

@@ -8,6 +8,7 @@ import dev.tidewater.api.Aggregate;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Either;
+import dev.tidewater.api.Windowed;
 import dev.tidewater.api.Windows;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,8 +16,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SmallOperatorsTest {
     private static final Codec<Long> LONGS = Codecs.longs();
@@ -65,6 +69,50 @@ class SmallOperatorsTest {
         }
         assertThat(Jobs.seen(plain, "out")).isEqualTo(tops);
         assertThat(Jobs.seen(byId, "out")).isEqualTo(topsById);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4, 30, Integer.MAX_VALUE})
+    void soIsAWindowsTop(int count) {
+        Comparator<String> byScore = Comparator.comparingInt(value -> Integer.parseInt(value.substring(1)));
+        Windows<String> windows = Windows.tumbling(ofMillis(10));
+        JobTester plain = Jobs.tester(in ->
+                in.window("top", windows, Aggregate.top(count, byScore, TEXT)).map(Windowed::value));
+        JobTester byId = Jobs.tester(in -> in.window("top", windows, Aggregate.top(count, byScore, value -> value.charAt(0), TEXT))
+                .map(Windowed::value));
+        List<String> tops = new ArrayList<>();
+        List<String> topsById = new ArrayList<>();
+        for (int endMs = 10; endMs <= 500; endMs += 10) {
+            List<String> all = Stream.generate(() -> Character.toString('a' + random.nextInt(12)) + random.nextInt(25))
+                    .limit(1 + random.nextInt(100))
+                    .toList();
+            for (JobTester tester : List.of(plain, byId)) {
+                all.forEach(value -> tester.send("in", "k", value));
+                tester.advanceTo(endMs);
+            }
+            List<String> sorted = all.stream().sorted(byScore.reversed()).toList();
+            Set<Character> ids = new HashSet<>();
+            tops.add(sorted.stream().limit(count).toList() + "@" + endMs);
+            topsById.add(sorted.stream()
+                            .filter(value -> ids.add(value.charAt(0)))
+                            .limit(count)
+                            .toList() + "@" + endMs);
+        }
+        assertThat(Jobs.seen(plain, "out")).isEqualTo(tops);
+        assertThat(Jobs.seen(byId, "out")).isEqualTo(topsById);
+    }
+
+    @Test
+    void aWindowsTopComparesAValueWithFewOfThoseThatItHas() {
+        AtomicInteger comparisons = new AtomicInteger();
+        Comparator<String> counting = (one, other) -> {
+            comparisons.incrementAndGet();
+            return one.compareTo(other);
+        };
+        JobTester tester =
+                Jobs.tester(in -> in.window("top", Windows.tumbling(ofMillis(10)), Aggregate.top(250, counting, TEXT)));
+        random.ints(1_000).forEach(value -> tester.send("in", "k", Integer.toString(value)));
+        assertThat(comparisons).hasValueBetween(1_000, 20 * 1_000);
     }
 
     @Test
