@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /// logarithm of their number, or all if there are ids. See `journal/top.md`.
 ///
 /// @param entering gives a value as it is to be compared
-record Ranking<V>(int count, Comparator<? super V> order, @Nullable Function<V, ?> id, UnaryOperator<V> entering)
+record Ranking<V>(
+        int count, Comparator<? super V> order, @Nullable Function<V, ?> id, UnaryOperator<V> entering)
         implements BiFunction<List<V>, V, List<V>> {
     Ranking {
         if (count < 1) {

@@ -113,7 +113,8 @@ class GateTest {
         }
     }
 
-    /// About 270 timers or windows of 4 ms each fall due together, on one thread. A frontier then takes a few long cycles.
+    /// About 270 timers or windows of 4 ms each fall due together, on one thread. A frontier then takes a few long
+    /// cycles.
     @ParameterizedTest
     @EnumSource(names = {"TIMERS", "WINDOWS"})
     void eventsPassAClosingAsADeclaredSourcesDo(Extra extra) {

@@ -233,6 +233,12 @@ public final class SourceLane {
         return clock.waits();
     }
 
+    /// The furthest that a worker's time can be after the last record. From the seventh rules on, it may run a waiting
+    /// event before it comes to the frontier that passes that.
+    public long mostTimeMs() {
+        return waits() && rulesForStamps() >= Rules.SEVENTH ? Math.max(timeMs(), stampMs()) : timeMs();
+    }
+
     /// Whether the source declares Java's partitioner at the last record's [#stampMs].
     public boolean rejectsStrays() {
         return clock.rejectsStraysAt(clock.stampMs());

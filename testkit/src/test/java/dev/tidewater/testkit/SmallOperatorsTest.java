@@ -78,7 +78,8 @@ class SmallOperatorsTest {
         Windows<String> windows = Windows.tumbling(ofMillis(10));
         JobTester plain = Jobs.tester(in ->
                 in.window("top", windows, Aggregate.top(count, byScore, TEXT)).map(Windowed::value));
-        JobTester byId = Jobs.tester(in -> in.window("top", windows, Aggregate.top(count, byScore, value -> value.charAt(0), TEXT))
+        JobTester byId = Jobs.tester(in -> in.window(
+                        "top", windows, Aggregate.top(count, byScore, value -> value.charAt(0), TEXT))
                 .map(Windowed::value));
         List<String> tops = new ArrayList<>();
         List<String> topsById = new ArrayList<>();

@@ -45,6 +45,9 @@ public final class LaneInput {
     private final boolean isHome;
     private final boolean isResized;
     private final boolean hasSourceTime;
+    /// See [dev.tidewater.core.model.JobSpec#waitingThroughMs].
+    private final long restoredThroughMs;
+
     private final FormerRecords formerRecords;
     /// Those of them that no loss has taken.
     private FormerRecords formerRecordsLeft;
@@ -67,6 +70,7 @@ public final class LaneInput {
         this.isHome = layout.stageOf(stage.root()) == lane.stage();
         this.isResized = layout.resizingOf(stage) != null && stage.kind() == Stage.Kind.SOURCE;
         this.hasSourceTime = layout.hasSourceTime(stage);
+        this.restoredThroughMs = layout.spec().waitingThroughMs(lane.stage());
         this.formerRecords = new FormerRecords(layout, lane, Reuse.NONE);
         this.formerRecordsLeft = formerRecords;
         this.isUsual = stage.kind() == Stage.Kind.SOURCE && !isResized && formerRecords.isEmpty();
@@ -116,10 +120,12 @@ public final class LaneInput {
 
     /// Whether a lane's versions and layout let a plain event wait in the log. Up to a splice, the frontiers are
     /// another
-    /// layout's. When a stage stops waiting for its source, its agendas hold events of that very time.
+    /// layout's. When a stage stops waiting for its source, its agendas hold events of that very time. A restore
+    /// may have left some there too.
     public boolean mayClear(long offset, long timeMs) {
         return strays.areAwaitedWithin(offset, timeMs, timeMs)
                 && !splice.isBefore(offset)
+                && timeMs > restoredThroughMs
                 && !runner.awaitsSourceAt(timeMs)
                 && !runner.awaitsSourceAt(timeMs - 1);
     }

@@ -2,9 +2,7 @@ package dev.tidewater.sim.invariant;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.ledger.Tenure;
-import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
@@ -15,7 +13,6 @@ import dev.tidewater.sim.invariant.Invariant.Bin;
 import dev.tidewater.sim.log.Brokers;
 import dev.tidewater.sim.log.Stored;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 
@@ -40,7 +37,6 @@ public final class HandoffRecords {
     private final OutputEqualsReference outputs;
     private final Map<LaneId, Long> untouchedMs = new HashMap<>();
     private final Map<LaneId, ExchangeTime> exchangeTimes = new HashMap<>();
-    private final Map<LaneId, JobVersion> announced = new HashMap<>();
     private final Map<Term, Landing> landings = new HashMap<>();
 
     public HandoffRecords(Layout layout, Brokers brokers, OutputEqualsReference outputs) {
@@ -70,9 +66,6 @@ public final class HandoffRecords {
                         .untouchedMs();
         };
         long nowMs = untouchedMs.merge(lane, byRecordMs, Math::max);
-        if (control instanceof Control.Upgrade(JobVersion version)) {
-            announced.merge(lane, version, (one, other) -> one.number() < other.number() ? other : one);
-        }
         if (control instanceof Control.Handoff(var bins, int generation, long timeMs)) {
             Landing landing = new Landing(timeMs, untouchedAtRecord(lane, nowMs), stored.timestampMs());
             bins.stream().forEach(bin -> landings.putIfAbsent(new Term(new Bin(lane, bin), generation), landing));
@@ -81,11 +74,10 @@ public final class HandoffRecords {
 
     /// Behind a gate, the events before a record run first, as far as later frontiers pass them.
     private LongSupplier untouchedAtRecord(LaneId lane, long byFrontiersMs) {
-        JobVersion newest = announced.getOrDefault(lane, JobVersion.newestOf(List.of()));
-        if (layout.stage(lane.stage()).kind() != Stage.Kind.SOURCE || newest.rulesIn(layout.spec()) < Rules.SEVENTH) {
+        if (layout.stage(lane.stage()).kind() != Stage.Kind.SOURCE) {
             return () -> byFrontiersMs;
         }
-        long stampMs = outputs.source(lane).stampMs();
+        long stampMs = outputs.source(lane).mostTimeMs();
         return () -> Math.max(byFrontiersMs, Math.min(stampMs + 1, untouchedMs.getOrDefault(lane, 0L)));
     }
 

@@ -216,7 +216,7 @@ final class InputLaneCheck {
         timeMs = reference.waits() ? timeMs : Math.max(timeMs, stampMs);
         points.onRecord(record.offset(), timeMs);
         if (control instanceof Control.Handoff handoff) {
-            outputs.tenures().onHandoff(handoff, timeMs + 1);
+            outputs.tenures().onHandoff(handoff, timeMs + 1, Math.max(timeMs, reference.mostTimeMs()) + 1);
         }
         byte[] key = record.key();
         boolean keyed = key != null && key.length > 0;

@@ -56,7 +56,11 @@ final class TenureCheck {
         }
     }
 
-    private record Agreement(Control.Handoff handoff, long timeMs) {}
+    private record Agreement(Control.Handoff handoff, long fromMs, long throughMs) {
+        boolean sets(int bin, long timeMs) {
+            return handoff.bins().contains(bin) && fromMs <= timeMs && timeMs <= throughMs;
+        }
+    }
 
     private final Stage stage;
     private final LaneId lane;
@@ -88,8 +92,17 @@ final class TenureCheck {
 
     /// Notes a handoff record, and the first time of which nothing is due where it lies.
     void onHandoff(Control.Handoff handoff, long frontierMs) {
-        long timeMs = handoff.timeMs() == Tenure.AT_ONCE ? frontierMs : handoff.timeMs();
-        agreements.computeIfAbsent(handoff.generation(), _ -> new ArrayList<>()).add(new Agreement(handoff, timeMs));
+        onHandoff(handoff, frontierMs, frontierMs);
+    }
+
+    /// The same where later frontiers may have let the events before the record run, so that its time lies in a span.
+    void onHandoff(Control.Handoff handoff, long leastMs, long mostMs) {
+        agreements
+                .computeIfAbsent(handoff.generation(), _ -> new ArrayList<>())
+                .add(
+                        handoff.timeMs() == Tenure.AT_ONCE
+                                ? new Agreement(handoff, leastMs, mostMs)
+                                : new Agreement(handoff, handoff.timeMs(), handoff.timeMs()));
     }
 
     /// Judges the releases in a history that was read before the lane's end was fixed, so that their records are in.
@@ -103,8 +116,7 @@ final class TenureCheck {
             boolean inLane = stage.kind() == Stage.Kind.BRIDGE
                     ? Long.valueOf(span.agreedMs()).equals(span.toMs())
                     : agreements.getOrDefault(span.generation(), List.of()).stream()
-                            .anyMatch(agreed ->
-                                    agreed.handoff().bins().contains(bin) && agreed.timeMs() == span.agreedMs());
+                            .anyMatch(agreed -> agreed.sets(bin, span.agreedMs()));
             long endMs = Math.max(span.agreedMs(), requireNonNull(span.toMs()));
             if (!inLane && points.wentBackOver(endMs, span.generation())) {
                 continue; // Its record may be lost, or the frontier that gave it its time.

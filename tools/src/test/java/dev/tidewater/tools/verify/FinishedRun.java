@@ -115,6 +115,12 @@ final class FinishedRun {
         release(CUT_MS, CUT_MS);
     }
 
+    /// Has the handoff's record come again, after a stamp that no frontier has passed.
+    void repeatHandoff(long stampMs) {
+        control(0, new Control.Tick(), stampMs);
+        control(0, new Control.Handoff(BinSet.of(1), 1, Tenure.AT_ONCE), stampMs);
+    }
+
     /// Ends generation 1 of the bin that moves.
     void release(long agreedMs, long cutMs) {
         record(
