@@ -11,7 +11,7 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.AdoptedSink;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.wire.OutputPosition;
-import dev.tidewater.sim.cluster.CopierThread;
+import dev.tidewater.sim.cluster.StagedThread;
 import dev.tidewater.sim.invariant.CopiesAreExact;
 import dev.tidewater.sim.log.Brokers;
 import dev.tidewater.sim.log.Cleaner;
@@ -150,7 +150,7 @@ public final class CopiersRun {
 
     private void start(Machine machine) {
         Set<Partition> own = wanted.computeIfAbsent(machine, _ -> new HashSet<>());
-        new CopierThread(brokers, machine, sink, () -> own).start();
+        StagedThread.copying(brokers, machine, sink, () -> own).start();
     }
 
     private void stage() {

@@ -38,6 +38,15 @@ class WholeRunTest {
         assertThat(run.retried()).isPositive();
     }
 
+    @Test
+    void callsGoThroughEverything() {
+        new WholeRun(
+                        WholeRun.FIRST_WITH_CALLS,
+                        List.of(Event.MOVES, Event.UPGRADE, Event.RESIZE, Event.LOSS, Event.RESTORE),
+                        null)
+                .run();
+    }
+
     /// In this run, a bridge has rejects while it has added lanes, and a loss then undoes that resize.
     @Test
     void anUndoneResizeDropsNoRetriedReject() {

@@ -1,5 +1,6 @@
 package dev.tidewater.sim.cluster;
 
+import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.log.Appender;
@@ -10,9 +11,9 @@ import dev.tidewater.sim.state.Drive;
 import dev.tidewater.sim.world.Actor;
 import dev.tidewater.sim.world.Machine;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /// A worker process: a few writers over one disk.
@@ -81,19 +82,27 @@ public final class WorkerNode implements Node {
     public void start() {
         if (!isRunning()) {
             readRecord();
+            World world = cluster.world();
             layout.adoptedSinks()
-                    .forEach(sink ->
-                            new CopierThread(cluster.world().brokers(), machine, sink, this::stagedPartitions).start());
+                    .forEach(sink -> StagedThread.copying(
+                                    world.brokers(),
+                                    machine,
+                                    sink,
+                                    () -> stagedPartitions().keySet())
+                            .start());
+            layout.callSites()
+                    .forEach(site -> StagedThread.calling(world, machine, site, this::stagedPartitions)
+                            .start());
         }
         while (threads.size() < cluster.world().setup().threads()) {
             threads.add(new WriterThread(cluster, this, threads.size(), true));
         }
     }
 
-    private Set<Partition> stagedPartitions() {
-        return threads.stream()
-                .flatMap(thread -> thread.stagedPartitions.stream())
-                .collect(Collectors.toSet());
+    private Map<Partition, Graph> stagedPartitions() {
+        Map<Partition, Graph> all = new HashMap<>();
+        threads.forEach(thread -> all.putAll(thread.stagedPartitions));
+        return all;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tidewater.sim.cluster;
 
+import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.guard.Guard;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.message.CoordinatorMessage;
@@ -14,8 +15,8 @@ import dev.tidewater.sim.world.Actor;
 import dev.tidewater.sim.world.Scheduler;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /// Drives one [Worker] until it retires, and is its link to the coordinators.
@@ -35,7 +36,7 @@ public final class WriterThread implements Link {
     private final Queue<CoordinatorMessage> inbox = new ArrayDeque<>();
     private @Nullable CoordinatorNode leader;
     private WorkerMessage.@Nullable Heartbeat heartbeat;
-    Set<Partition> stagedPartitions = Set.of();
+    Map<Partition, Graph> stagedPartitions = Map.of();
     private long term;
     private boolean leaving;
     private boolean ceasing;
@@ -64,7 +65,7 @@ public final class WriterThread implements Link {
                 this,
                 node.machine());
         worker.setExporter(cluster.archive().exporterOf(actor));
-        worker.onStagedPartitions(own -> stagedPartitions = own.keySet());
+        worker.onStagedPartitions(own -> stagedPartitions = own);
         cluster.register(writer.id(), this);
         world.scheduler().note(() -> writer + " starts");
         actor.start(this::dutyCycle);

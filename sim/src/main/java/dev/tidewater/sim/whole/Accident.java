@@ -51,7 +51,7 @@ final class Accident {
         job.note(victims + " go back");
         victims.forEach(victim -> job.goBack(victim, endOf(victim)));
         job.world().brokers().partitions().stream()
-                .filter(each -> AdoptedTopic.mendsItself(each.name().topic())
+                .filter(each -> mendsItself(each.name().topic())
                         && topics.test(each.name().topic()))
                 .filter(each -> each.end() > endOf(each) && dice.chance(0.2))
                 .forEach(each -> job.goBack(each, endOf(each)));
@@ -115,9 +115,14 @@ final class Accident {
         Layout layout = job.cluster().recorded();
         Set<String> topics = Stream.concat(
                         layout.topics().stream().map(Topic::name), Stream.of(WholeJob.PARCELS, WholeJob.ACCOUNTS))
-                .filter(topic -> !topic.equals(layout.pulse().topic()) && !AdoptedTopic.mendsItself(topic))
+                .filter(topic -> !topic.equals(layout.pulse().topic()) && !mendsItself(topic))
                 .collect(Collectors.toSet());
         return each -> topics.contains(each.name().topic());
+    }
+
+    /// Such a topic's losses need no acceptance.
+    private static boolean mendsItself(String topic) {
+        return AdoptedTopic.mendsItself(topic) || topic.equals(SimService.PROGRESS);
     }
 
     private long endOf(SimPartition partition) {

@@ -51,6 +51,7 @@ import org.jspecify.annotations.Nullable;
 /// @param registry null unless the values of its topics have schema ids
 /// @param hasExtras whether it has [Baskets] and the values of [Retries] too
 /// @param adopts whether the stirred orders also go to an [AdoptedTopic]
+/// @param service null unless it is called with the stirred orders
 /// @param onInput is called for each order and parcel, and may take simulated time
 public record WholeJob(
         int edition,
@@ -58,6 +59,7 @@ public record WholeJob(
         @Nullable SchemaSource registry,
         boolean hasExtras,
         boolean adopts,
+        @Nullable SimService service,
         Runnable onInput)
         implements Job {
     static final String ORDERS = "orders";
@@ -110,6 +112,9 @@ public record WholeJob(
             orders.sink(AdoptedTopic.NAME, value -> value, inTopics)
                     .timestamp(value -> value % 1_000_000)
                     .adopt();
+        }
+        if (service != null) {
+            service.addTo(orders, inTopics);
         }
         if (hasExtras) {
             Baskets.addTo(orders, inTopics);

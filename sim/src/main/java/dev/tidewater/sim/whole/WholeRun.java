@@ -61,6 +61,11 @@ public final class WholeRun {
 
     public static final long FIRST_WITH_ERASURES = FIRST_SEED + ERASING_DIGIT * 10_000_000;
 
+    /// Those with this digit, or with five more, have a [SimService].
+    private static final long CALLING_DIGIT = 1;
+
+    public static final long FIRST_WITH_CALLS = FIRST_SEED + CALLING_DIGIT * 10_000_000;
+
     /// The reference goes by the true time, and no input can make a restored job's first checkpoint again.
     private static final Set<Fault> LEFT_OUT = Set.of(
             Fault.CLOCK_STEP,
@@ -82,6 +87,7 @@ public final class WholeRun {
     private final Surges surges;
     private final Producers producers;
     private final @Nullable AdoptedTopic adopted;
+    private final @Nullable SimService service;
     private final Deployment job;
     private final Erasures erasures = new Erasures();
 
@@ -111,11 +117,12 @@ public final class WholeRun {
         registry = seed % 4 == 2 ? new SimRegistry(scheduler, new Dice(-seed)) : null;
         hasExtras = seed % 8 == 3 || seed % 8 == 4 || seed % 8 == 6;
         boolean adopts = seed % 8 == 1 || seed % 8 == 4 || seed % 8 == 6;
+        service = seed / 10_000_000 % 5 == CALLING_DIGIT ? new SimService(new Dice(seed ^ 2).split()) : null;
         surges = new Surges(scheduler, new Dice(seed ^ 1).split());
         Setup setup = seed >= FIRST_WITH_SURGES ? drawSetup().withStandbys(1) : drawSetup();
         World world = World.of(
                 new Layout(
-                        new WholeJob(0, partitioning, registry, hasExtras, adopts, surges::onInput).graph(),
+                        new WholeJob(0, partitioning, registry, hasExtras, adopts, service, surges::onInput).graph(),
                         drawSpec(seed >= FIRST_WITH_SURGES ? 4 : 1)),
                 setup,
                 scheduler,
@@ -270,7 +277,7 @@ public final class WholeRun {
     private void restore() {
         begin(new Replacement(job, dice, erasures)
                 .replaceBy(new WholeJob(
-                        ++lastEdition, partitioning, registry, hasExtras, adopted != null, surges::onInput)));
+                        ++lastEdition, partitioning, registry, hasExtras, adopted != null, service, surges::onInput)));
         sinceStart = new Accident(job, dice);
         accident = null;
     }
@@ -444,6 +451,7 @@ public final class WholeRun {
                 .map(standings -> new StandingOutputIsRight(job.world().brokers(), standings))
                 .map(rule -> rule.differenceFrom(right)
                         .or(() -> adopted == null ? Optional.empty() : adopted.difference(job, rule, right))
+                        .or(() -> service == null ? Optional.empty() : service.difference(rule, right))
                         .or(() -> retries == null ? Optional.empty() : retries.difference(producers, rule::standingIn)))
                 .orElse(Optional.of("no leader gives the counts"));
     }

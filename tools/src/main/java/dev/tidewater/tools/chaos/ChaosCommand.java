@@ -47,9 +47,9 @@ public final class ChaosCommand implements Callable<Integer> {
 
     @Option(
             names = "--job",
-            description =
-                    "fleet; operators, a job with a bridge and every operator of the library, whose state"
-                            + " outgrows the workers' memory; or schemas, a job with a schema registry. Default: ${DEFAULT-VALUE}.")
+            description = "fleet; operators, a job with a bridge and every operator of the library, whose state"
+                    + " outgrows the workers' memory; schemas, a job with a schema registry; or calls, a job"
+                    + " that calls a service whose answers always differ. Default: ${DEFAULT-VALUE}.")
     String job = "fleet";
 
     @Option(names = "--faults", description = "How many to inject. Default: ${DEFAULT-VALUE}.")
