@@ -141,6 +141,7 @@ final class LatencyTrial {
     private void compare(Latencies latencies, Phase steady, Phase during, Phase whole) {
         Summary before = latencies.summary(SCORES, steady);
         Summary scores = latencies.summary(SCORES, whole);
+        put("steady_scores_p50_ms", before, before.p50Ms());
         put("steady_scores_p99_ms", before, before.p99Ms());
         put("scores_p99_ms", scores, scores.p99Ms());
         ratio("p99_ratio", scores, before);
