@@ -239,6 +239,21 @@ class StandbysTest {
         assertThat(uncovered(rig)).isZero();
     }
 
+    /// Three workers share each lane, and only one of all is in the other rack.
+    @Test
+    void aStandbyFromAnotherLaneThatIsNeededForItsRackCountsAsOneOfTwo() {
+        Rig rig = new Rig(
+                Fixtures.layout(2, 240, 1),
+                CoordinatorSettings.DEFAULT.withExpectedWorkers(6).withStandbys(2));
+        rig.startCoordinator("c0");
+        for (int each = 0; each < 6; each++) {
+            rig.startWriter("w" + each).site = new Site(each == 5 ? "b" : "a", "w" + each);
+        }
+        rig.run(30_000);
+
+        assertThat(followed(rig).stream().mapToInt(Integer::intValue).sum()).isEqualTo(2 * BINS);
+    }
+
     @Test
     void whereTheOtherRackHasTooFewWorkersTheSecondStandbyIsOnAnotherMachine() {
         Rig rig = new Rig(

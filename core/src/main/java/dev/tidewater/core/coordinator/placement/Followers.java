@@ -132,9 +132,10 @@ public final class Followers {
         for (Member owner : holders) {
             if (standbys > 0 && !owner.holding(lane.id()).newest().isEmpty()) {
                 BinSet lacking = BinSet.EMPTY;
-                for (Tier tier : candidates().tiers(owner, standbys)) {
-                    Predicate<Member> isNeedless =
-                            mates.needless(owner, tier).and(follower -> !absences.isReturning(follower));
+                List<Tier> tiers = candidates().tiers(owner, standbys);
+                Predicate<Member> isNeedless =
+                        mates.needless(owner, tiers).and(follower -> !absences.isReturning(follower));
+                for (Tier tier : tiers) {
                     StandbyCount count = keep(lane, owner, tier, isNeedless, offers, unwanted);
                     BinSet wanted = count.lacking().minus(lacking);
                     lacking = lacking.union(wanted);
@@ -230,9 +231,8 @@ public final class Followers {
                 .filter(follower -> !offers.getOrDefault(follower, BinSet.EMPTY)
                         .intersect(bins)
                         .isEmpty())
-                .sorted(Comparator.comparing((Member other) -> distance(owner, other))
-                        .reversed()
-                        .thenComparing(isNeedless::test))
+                .sorted(Comparator.comparing(isNeedless::test)
+                        .thenComparing(other -> distance(owner, other), Comparator.reverseOrder()))
                 .toList();
         for (boolean onlyWarm : new boolean[] {true, false}) {
             for (Member follower : followers) {

@@ -34,9 +34,11 @@ final class LaneMates {
         return ifEnough(owner, tier, room::hasLatelyHadRoom);
     }
 
-    /// Tells the followers that the mates are to replace: those with bins of their own, but none in this lane.
-    Predicate<Member> needless(Member owner, Tier tier) {
-        boolean areEnough = !ifEnough(owner, tier, room::hasLongHadRoom).isEmpty();
+    /// Tells the followers that the mates are to replace: those with bins of their own, but none in this lane. All
+    /// tiers have to agree on that, or each would keep other standbys.
+    Predicate<Member> needless(Member owner, List<Tier> tiers) {
+        boolean areEnough = tiers.stream()
+                .noneMatch(tier -> ifEnough(owner, tier, room::hasLongHadRoom).isEmpty());
         return follower ->
                 areEnough && follower.holding(lane.id()).newest().isEmpty() && follower.count(LaneShare::newest) > 0;
     }
