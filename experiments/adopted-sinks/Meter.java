@@ -8,7 +8,10 @@ import org.apache.kafka.clients.producer.*;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.*;
 
-/** Meter BOOTSTRAP RATE SECONDS WORKER_PID...: sends records of 100 bytes, and times the second half of their answers. */
+/**
+ * Meter BOOTSTRAP RATE SECONDS PID...: sends records of 100 bytes, and times the second half of their answers. It then splits
+ * their mean wait by the brokers' stamps in each topic on the way. The processes are the workers and the brokers.
+ */
 public class Meter {
     static final int KEYS = 100_000;
 
@@ -21,6 +24,7 @@ public class Meter {
         consumer.assignment().forEach(p -> consumer.seek(p, 0));
         var producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
         long startNs = System.nanoTime() + 500_000_000;
+        double startMs = System.currentTimeMillis() + 0.5 + (startNs - System.nanoTime()) / 1e6;
         Thread.ofPlatform().daemon().start(() -> {
             for (int i = 0; i < total; i++) {
                 LockSupport.parkNanos(startNs + i * 1_000_000_000L / rate - System.nanoTime());
@@ -29,6 +33,7 @@ public class Meter {
         });
         long[] waitsNs = new long[total];
         long[] before = null;
+        double outMs = 0;
         for (int count = 0; count < total; ) {
             for (var record : consumer.poll(Duration.ofMillis(100))) {
                 int i = ByteBuffer.wrap(record.value()).getInt();
@@ -36,20 +41,44 @@ public class Meter {
                     throw new AssertionError("record " + i + " is repeated or out of order");
                 }
                 waitsNs[i] = System.nanoTime() - startNs - i * 1_000_000_000L / rate;
+                outMs += i < total / 2 ? 0 : record.timestamp() + 1 - startMs - i * 1_000.0 / rate;
                 if (++count == total / 2) {
                     before = cpuNs(pids);
                 }
             }
         }
         long[] after = cpuNs(pids), timed = Arrays.stream(waitsNs).skip(total / 2).sorted().toArray();
-        System.out.printf("p50 %.1f ms, p99 %.1f ms; a record takes writers %.2f us, copiers %.2f us%n", timed[timed.length / 2] / 1e6,
-                timed[timed.length / 100 * 99] / 1e6, (after[0] - before[0]) / 1e3 / timed.length, (after[1] - before[1]) / 1e3 / timed.length);
+        outMs /= timed.length;
+        double inMs = meanMs(consumer, "in", total, startMs, rate);
+        double stagedMs = consumer.listTopics().containsKey("echo.staged.out") ? meanMs(consumer, "echo.staged.out", total, startMs, rate) : outMs;
+        System.out.printf("p50 %.1f ms, p99 %.1f ms; mean ms to the source %.1f, the sink %.1f, the copy %.1f, the consumer %.1f;"
+                        + " a record takes writers %.2f us, copiers %.2f us, brokers %.2f us%n",
+                timed[timed.length / 2] / 1e6, timed[timed.length / 100 * 99] / 1e6,
+                inMs, stagedMs - inMs, outMs - stagedMs, Arrays.stream(timed).average().orElseThrow() / 1e6 - outMs,
+                (after[0] - before[0]) / 1e3 / timed.length, (after[1] - before[1]) / 1e3 / timed.length, (after[2] - before[2]) / 1e3 / timed.length);
         System.exit(0);
     }
 
-    /** Of the writers' and of the copiers' threads. */
+    /** From when the timed records were due until a topic's brokers stamped them. */
+    static double meanMs(KafkaConsumer<byte[], byte[]> consumer, String topic, int total, double startMs, int rate) {
+        consumer.assign(consumer.partitionsFor(topic).stream().map(p -> new TopicPartition(topic, p.partition())).toList());
+        consumer.seekToBeginning(consumer.assignment());
+        double sumMs = 0;
+        for (int count = 0; count < total; ) {
+            for (var record : consumer.poll(Duration.ofMillis(100))) {
+                if (record.key() != null && record.value() != null && record.value().length == 100) {
+                    int i = ByteBuffer.wrap(record.value()).getInt();
+                    sumMs += i < total / 2 ? 0 : record.timestamp() + 1 - startMs - i * 1_000.0 / rate;
+                    count++;
+                }
+            }
+        }
+        return sumMs / (total - total / 2);
+    }
+
+    /** Of the writers' and the copiers' threads, and of the brokers' threads that serve or fetch. */
     static long[] cpuNs(List<String> pids) throws Exception {
-        long[] sums = new long[2];
+        long[] sums = new long[3];
         for (String pid : pids) {
             try (var tasks = Files.newDirectoryStream(Path.of("/proc", pid, "task"))) {
                 for (Path task : tasks) {
@@ -59,6 +88,7 @@ public class Meter {
                         long ns = (Long.parseLong(fields[11]) + Long.parseLong(fields[12])) * 10_000_000;
                         sums[0] += stat.contains("(writer-") ? ns : 0;
                         sums[1] += stat.contains("(copy-") ? ns : 0;
+                        sums[2] += stat.contains("(data-plane") || stat.contains("(ReplicaFetcher") ? ns : 0;
                     } catch (java.io.IOException ended) {
                         // Those threads last.
                     }

@@ -31,6 +31,16 @@ final class CopyStream implements AutoCloseable {
     /// For all copiers of a log together, since they share its appenders.
     private static final long MOST_BACKLOG_BYTES = 8 << 20;
 
+    /// Brokers pay for each partition's batch, however small, and an unpaced copier sends as many as they can take.
+    /// So one that has caught up rests in proportion to the batches that it has just sent. See
+    /// `journal/adopted-sinks.md`.
+    private static final int BATCHES_PER_MS = 2;
+
+    /// A narrow topic, or a trickle, gains nothing by a rest.
+    private static final int FREE_BATCHES = 8;
+
+    private static final int LONGEST_REST_MS = 100;
+
     /// Where the stream stood when the ends had been told. That is true once the barrier has passed.
     private record Reached(long offset, @Nullable Landmark read, AckBarrier copies, BitSet written) {}
 
@@ -44,6 +54,10 @@ final class CopyStream implements AutoCloseable {
     private final SentLandmarks sent;
     private final List<Header> headers = new ArrayList<>();
     private final BitSet written = new BitSet();
+
+    /// The partitions that the present slice has written.
+    private final BitSet round = new BitSet();
+
     private Appender[] targets;
     private @Nullable CompletableFuture<List<Long>> ends;
     private @Nullable Reached reached;
@@ -106,6 +120,11 @@ final class CopyStream implements AutoCloseable {
             }
             reader.advance();
         }
+        if (!round.isEmpty()) {
+            reader.gather(Math.clamp((round.cardinality() - FREE_BATCHES) / BATCHES_PER_MS, 0, LONGEST_REST_MS));
+            written.or(round);
+            round.clear();
+        }
         return reader.position() > before;
     }
 
@@ -124,7 +143,7 @@ final class CopyStream implements AutoCloseable {
         headers.add(header.naming(record.offset()));
         long timestampMs = Adoption.timestampIn(given, position.timeMs());
         targets[target].appendDated(timestampMs, record.key(), record.value(), headers.toArray(Header[]::new));
-        written.set(target);
+        round.set(target);
     }
 
     boolean isMeasuring() {
