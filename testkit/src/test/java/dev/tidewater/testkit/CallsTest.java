@@ -169,6 +169,20 @@ class CallsTest {
     }
 
     @Test
+    void anErasedKeysOpenCallsHaveNoResult() {
+        ask("car", "a", "b");
+        var calls = ask("van", "c");
+        calls.get(1).fail("waits for the first");
+        tester.erase("car", TEXT);
+        calls.get(0).fail("too late");
+        calls.get(2).fail("other");
+        ask("car", "d").getFirst().fail("new");
+        assertThat(results()).containsExactly("c failed: other", "d failed: new");
+        tester.advance(Duration.ofSeconds(5));
+        assertThat(tester.stateSize()).isZero();
+    }
+
+    @Test
     void aStrangersRecordAmongTheAnswersIsRejected() {
         tester.sendBytes("geo.answers.geocode", new byte[] {1}, "hello".getBytes(UTF_8));
         assertThat(tester.rejects()).hasSize(1);

@@ -7,6 +7,7 @@ import dev.tidewater.api.graph.Callee;
 import dev.tidewater.core.adoption.Answers;
 import dev.tidewater.core.adoption.StateLog;
 import dev.tidewater.core.log.Log;
+import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.CallSite;
 import dev.tidewater.core.model.Clock;
@@ -27,6 +28,9 @@ final class Caller implements AutoCloseable {
 
     /// Keeps those records small. A successor repeats all calls that follow so many open ones.
     private static final int MOST_LISTED = 256;
+
+    /// A log that goes back after its end was asked for may never get there again.
+    private static final long STUCK_MS = 30_000;
 
     private static final int SLICE = 256;
 
@@ -56,11 +60,13 @@ final class Caller implements AutoCloseable {
     private Phase phase = Plain.APART;
     private @Nullable Reached reached;
     private long recordedMs;
+    private long informedMs;
 
     Caller(Log log, CallSite site, int index, Replies replies, Attempts attempts, Clock clock) {
         this.log = log;
         this.requests = site.requests(index);
         this.clock = clock;
+        this.informedMs = clock.nowMs();
         this.replies = replies;
         this.progress = CallProgress.follow(log, site.progress(index));
         this.calls = new CallsInFlight(attempts, clock, replies::append);
@@ -69,12 +75,16 @@ final class Caller implements AutoCloseable {
     /// Returns whether it got anywhere.
     ///
     /// @param callee null if the job's version has no such call, whose requests are then dropped
+    /// @throws LogGapException if its log is of no more use
     boolean doWork(boolean isWanted, @Nullable Callee callee) {
         long nowMs = clock.nowMs();
         boolean worked = calls.doWork(nowMs);
         Phase before = phase;
         if (progress.catchUp()) {
+            informedMs = nowMs;
             phase = step(progress.state(), isWanted, nowMs);
+        } else if (nowMs - informedMs > STUCK_MS) {
+            throw new LogGapException("Kafka has not shown how far the calls of " + requests + " have got");
         }
         if (isWanted && phase instanceof Taking(RequestReader reader) && replies.hasRoom()) {
             worked |= takeSome(reader, callee);

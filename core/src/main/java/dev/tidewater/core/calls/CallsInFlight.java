@@ -64,7 +64,7 @@ final class CallsInFlight {
         this.endings = endings;
     }
 
-    /// An attempt that ignores its interrupt keeps a place, so the service never has more than the job allows.
+    /// An attempt that ignores its interrupt keeps a place, so no more threads run than the job allows.
     boolean hasRoom(Callee callee) {
         return Math.max(byId.size(), running) < callee.limits().inFlight();
     }

@@ -97,6 +97,8 @@ class CallersTest implements Clock {
                     (_, method, arguments) -> switch (method.getName()) {
                         case "producerId" -> producerId;
                         case "partitions" -> 1;
+                        case "provenEnd" ->
+                            kafka.provenEnd((Partition) arguments[0]).thenApply(end -> end + lostRecords);
                         default -> method.invoke(kafka, arguments);
                     });
             Attempts held = (callee, request, number, onEnd) -> {
@@ -115,6 +117,7 @@ class CallersTest implements Clock {
     private final List<Worker> processes = new ArrayList<>();
     private final List<Attempt> attempts = new ArrayList<>();
     private final Worker first = new Worker(1);
+    private long lostRecords;
     private long timeMs = 1_000_000;
 
     @Override
@@ -295,6 +298,15 @@ class CallersTest implements Clock {
         write(new Probe(ticketOf("lost"), timeMs + 1));
         pass(0);
         assertThat(logged()).containsExactly("lost echo");
+    }
+
+    @Test
+    void itGivesUpOnAnEndThatALossHasTakenBack() {
+        lostRecords = 1;
+        pass(30_000);
+        assertThat(first.callers.failure()).isNull();
+        pass(10);
+        assertThat(first.callers.failure()).contains("job.calls.ask-0");
     }
 
     @Test
