@@ -157,6 +157,7 @@ All of these are for correctness.
 | [A replay that differs](replay-check.md) | Each output carries a digest, and a successor compares before it sends. |
 | [Codecs and upgrades of state](exact-codecs.md) | Objects are stored field by field, in a form of our own. |
 | [A schema registry, and sending rejects again](schema-registry.md) | An unknown id is cold. A topic orders what is learned or given up, and the store keeps it. A retry fences and scans as a takeover does. |
+| [Calls to outside services](calls.md) | A stage keeps the open calls, and the first logged outcome counts. Callers promise nothing, and a probe finds what they have lost. |
 | [A job's libraries and surroundings](job-environment.md) | The job's jar comes first, and its classes are rewritten for a fixed order of sets. |
 | [When a window with a grace closes](grace.md) | At one time for all keys. |
 | [What an upgrade cannot check](upgrade-consent.md) | The operator vouches for own codecs, and a longer life waits. |

@@ -53,7 +53,27 @@ These clusters were cold and short of cores, so none of the latencies is that of
 
 An ordinary sink's path gained one branch, and its writers took no more time for a record. Its latency was higher in both runs than in the one before. So few runs cannot tell that from noise, so that comparison has to be made again.
 
-**What is left.** Each copier appends to all of the topic's partitions on a beat of 1 ms, whatever the cluster's size, and the brokers pay for each partition's batch. Copiers should keep the cluster's beat, and gather small batches.
+## Where the wait goes
+
+The meter now splits the mean wait by the brokers' stamps in each topic. These runs had the same clusters on eight cores each of a machine that ran nothing else, at 50,000 records a second, and timed the last 12 s of 24. Old and new ran in turn, three times. The first round had the most stolen time.
+
+| Sink | Rest after a round | p50, ms | p99, ms | To the source | To the staged sink | To the copy | To the consumer |
+|---|---|---|---|--:|--:|--:|--:|
+| Ordinary | | 22, 17, 17 | 86, 72, 72 | 14 | 5 | | 3 |
+| 12 partitions | None | 82, 47, 45 | 310, 118, 116 | 28 | 9 | 8 | 7 |
+| 12 partitions | 0.2 ms a batch | 65, 56, 42 | 210, 336, 97 | 39 | 11 | 12 | 10 |
+| 120 partitions | None | 1,014, 93, 94 | 5,180, 327, 366 | 61 | 17 | 19 | 16 |
+| 120 partitions | 0.2 ms a batch | 114, 98, 78 | 443, 484, 263 | 57 | 18 | 22 | 16 |
+| 120 partitions | 0.5 ms a batch | 80, 70, 61 | 594, 292, 163 | 35 | 11 | 26 | 12 |
+
+The last four columns are medians of the runs' means, in ms. We had expected the copier to be the slow part. It takes about one trip through Kafka, like the lane before it.
+Over half of the wait is gone before the record reaches the *source*, and that part grows fourfold with the adopted topic's width. An unpaced copier sends a new batch for each partition as soon as the last is answered, so it keeps the brokers busy at any rate, and all else queues behind that.
+
+A copier that has caught up now rests for 0.5 ms for each partition beyond eight that it has just written, and for 100 ms at most. That is 2 ms for 12 partitions, as in the third row, and 56 ms for 120, against 60 in the last. The formula itself has not been timed.
+For the wide topic it takes about a quarter off the p50, and 45% off the copiers' processor time, which was 5.1 and 5.3 µs a record in the sound runs and is 2.7 to 2.9. The p99 is within the noise. For 12 partitions it gains nothing that three runs can show.
+A backlog and a lone record never wait for it. With idle brokers, it adds up to 28 ms to the mean wait of a busy topic of 120 partitions, which has not been timed either.
+
+**What is left.** An adopted sink of 12 partitions still has 2.5 times an ordinary one's p50 here, and its brokers work for twice as many records. No run has had warm brokers with cores to spare. Copiers do not keep the cluster's beat, so many lanes together can still send too many batches.
 A successor also scans what all copiers have written in the last second, and a move of a lane's first bin pauses the copies of the whole lane. Neither has been timed.
 
 ## Checks
