@@ -21,9 +21,6 @@ public final class Scheduler {
     private static final long MS = 1_000_000;
     /// For a turn, and for the beginnings of all the turns of a cycle.
     static final long LONGEST_NS = 50 * MS;
-    /// A turn of fresh events ends after one to two times this. A handoff and a later stage's record each pass through
-    /// several cycles, which on a full thread would otherwise all be the longest. See `journal/early-reports.md`.
-    private static final long FRESH_TURN_NS = 4 * MS;
     /// A turn within a slice has so many items.
     private static final int SHORT_TURN_ITEMS = 64;
     /// So many rounds give a lane about as much output as one batch takes.
@@ -208,12 +205,10 @@ public final class Scheduler {
     private boolean runEach(RunQueue queue) {
         int turns = queue.size();
         int items = mode == Mode.BACKLOG && queue.share != Share.LOADS ? backlogTurnItems : fullTurnItems;
-        quantum.sliceNs = mode == Mode.FRESH ? FRESH_TURN_NS : LONGEST_NS;
         boolean worked = queue.runNext(items);
         while (--turns > 0 && (queue.share == Share.LOADS || hasTime())) {
             worked |= queue.runNext(items);
         }
-        quantum.sliceNs = LONGEST_NS;
         queue.owedNs = 0;
         return worked;
     }
