@@ -82,6 +82,8 @@ row. *Correctness* marks a choice that was made for right results and not for sp
 | [The event's path](event-path.md) | Better foresight of memory, and no new layout or fusing | About a quarter less in the harness, and 13% more events per CPU-second in one pair of T1-long runs. Three times Flink was not reached. |
 | [Blocks, links and sweeps](blocks-and-links.md) | One door for input, a class for each operator, and a backlog run bin by bin | 1.41 to 1.46 times 0.6.0's events per CPU-second in T1-long, side by side. It is 1.4 to 1.8 times Flink's. |
 | [Agendas and closings in blocks](agendas-in-blocks.md) | One call for all inputs, and a queue of bytes for events that wait in order | A waiting event costs 10% to 27% less in a harness, and a window about 5%. |
+| [Well-placed events wait in the log](gate.md) | A cursor reads ahead for its frontier, and stores an event only if a misplaced record comes first | A backlog takes 1.03 to 1.16 times a declared source's time. A fresh event still waits about 20 ms longer. |
+| [A window's top list](top.md) | It stays as bytes, and a value enters by a binary search | A top 1,000 costs 17 µs a value, where it cost 370. |
 | [What a quiet writer costs](quiet-writers.md) | Compiled code in huge pages | 34.5 µs an event against 39.5, in one run. The aim was 15. |
 | [A codebook's layout](codebook-layout.md) | Two signals to an `int` | A search took 218 ns against 367. [The Vector API](throughput.md#kept) is now used where the JVM has it. |
 | [How state is held](state-backend.md) | Cells in pages, and runs in shards | No rival was built here. See the next row. |

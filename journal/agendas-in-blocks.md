@@ -56,4 +56,4 @@ It could then run ahead of its lane's time, but three things count on that time 
 - A handoff and an upgrade take their times from the lane's time where their record lands.
 - A forwarded record has that time too, and is part of a digest.
 
-So it needs new rules, under which all holders run early alike. Until then a backlog still becomes state.
+So it needs new rules, under which all holders run early alike. [The gate](gate.md) has those.
