@@ -23,16 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class ArrivalLog implements AutoCloseable {
     private static final long FOLLOW_MS = 10_000;
 
-    /// How far a ferry has followed it.
-    ///
-    /// @param offset every entry before this has been carried out
-    /// @param timeMs that of the last one, or 0
-    public record Place(long offset, long timeMs) {
-        static @Nullable Place later(@Nullable Place one, @Nullable Place other) {
-            return one == null || (other != null && other.offset > one.offset) ? other : one;
-        }
-    }
-
     private final Log log;
     private final Partition partition;
     private final Signer signer;
@@ -55,9 +45,9 @@ public final class ArrivalLog implements AutoCloseable {
         this.signer = signer;
         this.lane = lane;
         this.rollback = rollback;
-        Place place = start.arrivals();
-        this.offset = place != null ? place.offset : start.offsets().isEmpty() ? 0 : Long.MAX_VALUE;
-        this.lastMs = place == null ? 0 : place.timeMs;
+        ArrivalPlace place = start.arrivals();
+        this.offset = place != null ? place.offset() : start.offsets().isEmpty() ? 0 : Long.MAX_VALUE;
+        this.lastMs = place == null ? 0 : place.timeMs();
     }
 
     /// For a ferry that goes by timestamps. It keeps its place some seconds before the lane's end, so that after a
@@ -158,8 +148,8 @@ public final class ArrivalLog implements AutoCloseable {
     }
 
     @Nullable
-    Place place() {
-        return offset == Long.MAX_VALUE ? null : new Place(offset, lastMs);
+    ArrivalPlace place() {
+        return offset == Long.MAX_VALUE ? null : new ArrivalPlace(offset, lastMs);
     }
 
     @Override

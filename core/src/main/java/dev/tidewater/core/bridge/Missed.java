@@ -5,13 +5,14 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 
-import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.log.Partition;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /// Offsets that a bridge has found removed, and when it did.
@@ -32,7 +33,7 @@ public record Missed(Skip skip, long foundMs) {
     }
 
     /// One line for each partition.
-    public static Stream<String> notices(List<Missed> all, Stage bridge, long presentMs) {
+    public static Stream<String> notices(List<Missed> all, IntFunction<Partition> partitions, long presentMs) {
         return byPartition(all, presentMs).stream()
                 .map(ranges ->
                         "at %s, offsets %s of %s had been removed, perhaps before they were copied; the job went on from the next"
@@ -41,7 +42,7 @@ public record Missed(Skip skip, long foundMs) {
                                         ranges.stream()
                                                 .map(each -> each.skip.from() + " to " + (each.skip.to() - 1))
                                                 .collect(joining(" and ")),
-                                        bridge.partition(ranges.getFirst().skip.partition())));
+                                        partitions.apply(ranges.getFirst().skip.partition())));
     }
 
     private static long latestMs(List<Missed> all) {

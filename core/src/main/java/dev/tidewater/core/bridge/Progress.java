@@ -1,20 +1,11 @@
 package dev.tidewater.core.bridge;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.tidewater.core.bridge.ArrivalLog.Place;
-import dev.tidewater.core.model.BridgeShare;
-import dev.tidewater.core.model.LaneId;
-import dev.tidewater.core.model.Layout;
-import dev.tidewater.core.model.Reuse;
-import dev.tidewater.core.model.Stage;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +33,7 @@ public record Progress(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<Integer, Long> waitingMs,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean fenced,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Gaps gaps,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Place arrivals) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ArrivalPlace arrivals) {
     public static final Progress NONE = new Progress(Map.of(), 0, 0);
 
     public Progress {
@@ -149,27 +140,6 @@ public record Progress(
                 latestMs,
                 fenced || other.fenced,
                 knownGaps().plus(other.knownGaps()),
-                Place.later(arrivals, other.arrivals));
-    }
-
-    /// For each partition, the offset before which every record has its copy. Each ferry reads all partitions for its
-    /// own lanes, so that is the least of theirs.
-    public static Map<Integer, Long> passedByAll(
-            Layout layout, Stage bridge, Reuse reuse, Function<LaneId, Progress> ofLane) {
-        List<Long> starts = requireNonNull(layout.spec().startOffsets().get(bridge.topic()));
-        List<Progress> ferries = IntStream.range(0, bridge.lanes())
-                .mapToObj(index -> new LaneId(bridge.index(), index))
-                .filter(lane -> BridgeShare.of(layout, lane).hasFerry())
-                .map(ofLane)
-                .toList();
-        Map<Integer, Long> passed = new TreeMap<>();
-        IntStream.range(0, starts.size())
-                .forEach(partition -> passed.put(partition, reuse.cut(partition, starts.get(partition))));
-        ferries.forEach(ferry -> ferry.offsets.keySet().forEach(partition -> passed.putIfAbsent(partition, 0L)));
-        passed.replaceAll((partition, start) -> ferries.stream()
-                .mapToLong(ferry -> ferry.offsets.getOrDefault(partition, start))
-                .min()
-                .orElseThrow());
-        return passed;
+                ArrivalPlace.later(arrivals, other.arrivals));
     }
 }

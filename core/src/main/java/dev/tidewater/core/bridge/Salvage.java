@@ -25,14 +25,6 @@ public record Salvage(
         return partition < ends.size() ? ends.get(partition) : 0;
     }
 
-    /// The copy of a lost record must not count, since its producer may send it again.
-    boolean trusts(StaleCopy copy) {
-        return doubts.stream()
-                .noneMatch(doubt -> doubt.partition() == copy.origin().lane().index()
-                        && doubt.from() <= copy.offset()
-                        && copy.rollback() < doubt.rollback());
-    }
-
     boolean isPassedBy(Map<Integer, Long> offsets) {
         return IntStream.range(0, ends.size())
                 .allMatch(partition -> offsets.getOrDefault(partition, 0L) >= end(partition));

@@ -36,7 +36,10 @@ final class SalvagingReader extends ForwardingReader {
                 position = originals.position();
                 return next;
             }
-            shown = found.stream().filter(salvage::trusts).findFirst().orElse(null);
+            shown = found.stream()
+                    .filter(each -> each.isTrustedBy(salvage))
+                    .findFirst()
+                    .orElse(null);
             position = found.getFirst().offset() + (shown == null ? 1 : 0);
         }
         return shown;

@@ -36,6 +36,14 @@ record StaleCopy(
         return bytes.isNull() ? new Slice() : Slice.of(bytes.toArray());
     }
 
+    /// The copy of a lost record must not count, since its producer may send it again.
+    boolean isTrustedBy(Salvage salvage) {
+        return salvage.doubts().stream()
+                .noneMatch(doubt -> doubt.partition() == origin.lane().index()
+                        && doubt.from() <= offset()
+                        && rollback < doubt.rollback());
+    }
+
     boolean isCopyOf(LogRecord original, boolean hasOtherKey) {
         return (hasOtherKey || Arrays.equals(key.toArray(), original.key().toArray()))
                 && Arrays.equals(value.toArray(), original.value().toArray());

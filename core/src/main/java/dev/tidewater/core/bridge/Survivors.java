@@ -102,8 +102,9 @@ public final class Survivors implements AutoCloseable {
 
     /// @param original null if the offset is a marker's, or if its record was aborted or `isRemoved`
     private boolean judge(List<StaleCopy> found, @Nullable LogRecord original, boolean isRemoved) {
-        List<StaleCopy> trusted =
-                found.stream().filter(question.salvage()::trusts).toList();
+        List<StaleCopy> trusted = found.stream()
+                .filter(each -> each.isTrustedBy(question.salvage()))
+                .toList();
         position++;
         if (trusted.isEmpty()) {
             return true;

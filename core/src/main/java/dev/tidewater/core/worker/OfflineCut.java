@@ -2,7 +2,7 @@ package dev.tidewater.core.worker;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.core.bridge.Progress;
+import dev.tidewater.core.bridge.Ferries;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.model.BinSet;
@@ -122,7 +122,7 @@ public record OfflineCut(
                 .filter(stage -> stage.kind() == Stage.Kind.BRIDGE && stage.root() == home.root())
                 .findAny()
                 .orElseThrow();
-        return Progress.passedByAll(
+        return Ferries.passedByAll(
                 layout,
                 bridge,
                 reused.getOrDefault(bridge.topic(), Reuse.NONE),

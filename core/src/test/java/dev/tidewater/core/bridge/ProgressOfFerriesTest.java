@@ -23,7 +23,7 @@ class ProgressOfFerriesTest {
         List<Progress> ferries = List.of(
                 new Progress(Map.of(0, 90L, 1, 10L, 2, 7L, 3, 4L), 0, 0), new Progress(Map.of(0, 20L, 1, 80L), 0, 0));
 
-        assertThat(Progress.passedByAll(layout, layout.stage(1), Reuse.NONE, lane -> ferries.get(lane.index())))
+        assertThat(Ferries.passedByAll(layout, layout.stage(1), Reuse.NONE, lane -> ferries.get(lane.index())))
                 .isEqualTo(Map.of(0, 20L, 1, 10L, 2, 5L, 3, 0L));
     }
 }

@@ -3,6 +3,7 @@ package dev.tidewater.core.coordinator.savepoints;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.graph.Rules;
+import dev.tidewater.core.bridge.Ferries;
 import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.bridge.Salvage;
 import dev.tidewater.core.coordinator.cluster.SavepointBook;
@@ -161,7 +162,7 @@ final class SavingLanes {
     }
 
     private SavepointBook.Bridged startOf(Stage bridge, Salvage back) {
-        Map<Integer, Long> offsets = Progress.passedByAll(
+        Map<Integer, Long> offsets = Ferries.passedByAll(
                 layout,
                 bridge,
                 reused().getOrDefault(bridge.topic(), Reuse.NONE),
@@ -188,7 +189,7 @@ final class SavingLanes {
     }
 
     private Map<Integer, Long> copiedBy(Stage bridge) {
-        return Progress.passedByAll(layout, bridge, reused().getOrDefault(bridge.topic(), Reuse.NONE), lane -> {
+        return Ferries.passedByAll(layout, bridge, reused().getOrDefault(bridge.topic(), Reuse.NONE), lane -> {
             LaneLedger ferry = ledgerOf(lane);
             Rollback.Stop stop = ferry.rewinds().stop();
             return stop == null ? ferry.bridged() : stop.copied();

@@ -307,7 +307,7 @@ final class Bridge implements AutoCloseable {
                             ferry.notice().stream(),
                             Missed.notices(
                                     ledger.bridged().missed(),
-                                    context.layout().stage(lane.stage()),
+                                    context.layout().stage(lane.stage())::partition,
                                     context.presentMs()))
                     .forEach(notice -> problems.add(new WorkerMessage.Problem(lane, BinSet.EMPTY, notice)));
         }
