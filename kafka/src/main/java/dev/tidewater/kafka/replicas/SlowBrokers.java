@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -28,7 +29,9 @@ public final class SlowBrokers {
     private static final int RECENT_ROUNDS = 20;
     /// It is slow once it has trailed in so many of the recent rounds. A leader drops its followers only after 3 s.
     private static final int CONVICTING_ROUNDS = 14;
-    /// That must also be [#TIMES_THE_MEDIAN] as often as brokers have trailed over this longer time.
+    /// Three brokers give three times the evidence, so their trio is slow once they average so many.
+    private static final int TRIOS_CONVICTING_ROUNDS = 9;
+    /// Either must also be [#TIMES_THE_MEDIAN] as often as brokers have trailed over this longer time.
     private static final int USUAL_ROUNDS = 100;
     /// It stays slow until it has trailed in at most a third of the recent rounds, so many times in a row.
     private static final int CLEARING_ROUNDS = 50;
@@ -144,6 +147,9 @@ public final class SlowBrokers {
         double usualShare = median(
                 conducts.values().stream().map(conduct -> conduct.trailedShare).toList(), 0.0);
         conducts.values().forEach(conduct -> conduct.onJudged(usualShare));
+        trios(map)
+                .forEach(
+                        trio -> judgeTogether(trio.stream().map(this::conductOf).toList(), usualShare));
         those(conduct -> conduct.isConvicted(usualShare)).stream()
                 .filter(broker -> !sharesWith(slow, broker, map))
                 .map(this::conductOf)
@@ -158,10 +164,22 @@ public final class SlowBrokers {
 
     private Set<Set<Integer>> slowTrios(ReplicaMap map) {
         Set<Integer> convicted = those(conduct -> conduct.convictedRounds > 0);
+        return trios(map).filter(convicted::containsAll).collect(toUnmodifiableSet());
+    }
+
+    private static Stream<Set<Integer>> trios(ReplicaMap map) {
         return map.partitions().values().stream()
                 .map(replicas -> Set.copyOf(replicas.order()))
-                .filter(brokers -> brokers.size() == Placement.REPLICAS && convicted.containsAll(brokers))
-                .collect(toUnmodifiableSet());
+                .filter(brokers -> brokers.size() == Placement.REPLICAS)
+                .distinct();
+    }
+
+    private static void judgeTogether(List<Conduct> trio, double usualShare) {
+        double rounds = trio.stream().mapToInt(Conduct::trailedRounds).average().orElseThrow();
+        if (rounds >= Math.max(TRIOS_CONVICTING_ROUNDS, TIMES_THE_MEDIAN * usualShare * RECENT_ROUNDS)
+                && trio.stream().allMatch(conduct -> conduct.isSuspect() && conduct.shownRounds > 1)) {
+            trio.forEach(conduct -> conduct.convictedRounds = CLEARING_ROUNDS);
+        }
     }
 
     /// The brokers that have not answered lately. One that is slow as well may be dead.

@@ -192,6 +192,22 @@ class SlowBrokersTest {
         assertThat(verdict.slowTrios()).isEmpty();
     }
 
+    /// Each runs for 5 ms in 50, so only about half of its answers are late.
+    @Test
+    void aTrioThatStuttersIsNamedWithinFiveSeconds() {
+        addSecondTrio();
+        Random random = new Random(1);
+        for (int spell = 0; spell < 20; spell++) {
+            answerMs = broker -> broker >= 3 ? Math.max(1, random.nextInt(50) - 4) : 1;
+            var _ = slowWithin(5);
+            assertThat(verdict.slowTrios()).containsExactly(Set.of(3, 4, 5));
+
+            answerMs = _ -> 1;
+            var _ = slowWithin(60);
+            assertThat(verdict.slowTrios()).isEmpty();
+        }
+    }
+
     @Test
     void anHourOfUnevenOverloadNamesNoTrio() {
         addSecondTrio();
