@@ -4,11 +4,13 @@ import static dev.tidewater.sim.world.Scheduler.MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.api.Aggregate;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
 import dev.tidewater.api.Params;
 import dev.tidewater.api.Partitioning;
+import dev.tidewater.api.Windows;
 import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.log.Partition;
@@ -19,6 +21,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -33,6 +36,8 @@ class HedgedCopiesTest {
     private static final String INPUT = "input";
     private static final String DRIFTED = INPUT + " and more";
 
+    private static final long WINDOW_MS = 5_000;
+
     private enum Outcome {
         SOUND,
         DRIFTING,
@@ -42,6 +47,7 @@ class HedgedCopiesTest {
     /// What the copies that run now make of the input on its way to the later stage.
     private Outcome copies = Outcome.SOUND;
 
+    private boolean doWindowsFail;
     private Scene scene;
     private LaneLedger ledger;
     private Node owner;
@@ -58,10 +64,21 @@ class HedgedCopiesTest {
         public void define(Flow flow, Params params) {
             var in = flow.source("in", Codecs.strings(), Codecs.strings(), Partitioning.JAVA);
             in.sink("out", Codecs.strings());
+            in.window("count", Windows.tumbling(Duration.ofMillis(WINDOW_MS)), Aggregate.count())
+                    .map(_ -> closed())
+                    .sink("windows", Codecs.strings());
             in.map(value -> value.equals(INPUT) ? outcome() : value)
                     .keyBy("again", _ -> "all", Codecs.strings(), Codecs.strings())
                     .sink("later", Codecs.strings());
         }
+    }
+
+    private String closed() {
+        scene.world.scheduler().spend(MS / 10);
+        if (doWindowsFail) {
+            throw new Error("a window that breaks the job");
+        }
+        return "closed";
     }
 
     private String outcome() {
@@ -204,12 +221,50 @@ class HedgedCopiesTest {
                                         .iterator()
                                         .next()
                                         .input()
-                                        .timeMs()))
+                                        .timeMs(),
+                                true))
                 .isFalse();
         owner.machine().resume();
         scene.pass(10);
         assertThat(inputsIn("out")).isEmpty();
         assertThat(inputsIn("later")).isEmpty();
+    }
+
+    private void awaitClosing(int keys) {
+        scene.await(() -> scene.world.scheduler().wallMs() % WINDOW_MS == WINDOW_MS / 2);
+        IntStream.range(0, keys).forEach(number -> scene.send("k" + number, "other"));
+        scene.send(key, "other");
+        scene.await(() -> scene.world.scheduler().wallMs() % WINDOW_MS == WINDOW_MS - 100);
+    }
+
+    /// Each worker needs 0.3 s for its own windows, and as long for those of its standbys.
+    @Test
+    void eventsAreHedgedForWhileWindowsClose() {
+        start(Formats.NEWEST);
+        awaitClosing(12_000);
+        passMs(150);
+        owner.machine().pause();
+        scene.send(key, INPUT);
+        passMs(200);
+
+        assertThat(inputsIn("later")).containsExactly(INPUT);
+    }
+
+    @Test
+    void aWindowThatHedgedEventsHavePassedCanStillBeRejected() {
+        start(Formats.NEWEST);
+        awaitClosing(0);
+        owner.machine().pause();
+        doWindowsFail = true;
+        passMs(200);
+        scene.send(key, INPUT);
+        passMs(200);
+        assertThat(inputsIn("later")).containsExactly(INPUT);
+
+        owner.machine().resume();
+        scene.pass(1);
+
+        assertThat(ledger.rejections().total()).isOne();
     }
 
     @ParameterizedTest

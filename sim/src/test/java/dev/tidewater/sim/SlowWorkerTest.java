@@ -39,8 +39,8 @@ class SlowWorkerTest {
     }
 
     @Test
-    void aHandoffInALaterStageDoesNotWaitForItIfItHasStandbys() {
-        assertThat(handoffMs(1, PAUSE_MS, 1)).isLessThan(PROMPT_MS);
+    void aHandoffInALaterStageDoesNotWaitForItOnceItsStandbysHaveAgreed() {
+        assertThat(handoffMs(1, PAUSE_MS, 22)).isLessThan(PROMPT_MS);
     }
 
     @Test
@@ -66,15 +66,15 @@ class SlowWorkerTest {
     }
 
     private static long handoffMs(int stage, long pauseMs) {
-        return handoffMs(stage, pauseMs, 0);
+        return handoffMs(stage, pauseMs, 2);
     }
 
     /// From the planned time to the step's end.
-    private static long handoffMs(int stage, long pauseMs, int standbys) {
+    private static long handoffMs(int stage, long pauseMs, int secondsBefore) {
         Load load = new Load(Extra.LATER_STAGE, 500, 50, 0, 0);
-        try (LoadedScene scene = new LoadedScene(Setup.standard(8, 1).withStandbys(standbys), 4, 32, load)) {
+        try (LoadedScene scene = new LoadedScene(Setup.standard(8, 1), 4, 32, load)) {
             scene.scheduler.runFor(3 * SECOND);
-            scene.feed(2 + 20 * standbys);
+            scene.feed(secondsBefore);
             List<History.Span> owners = scene.leader().owners();
             History.Span moved = owners.stream()
                     .filter(span -> span.stage() == stage)

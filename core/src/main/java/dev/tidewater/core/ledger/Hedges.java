@@ -12,25 +12,32 @@ import org.jspecify.annotations.Nullable;
 public final class Hedges {
     public static final int FORMAT = Formats.SEVENTH;
 
-    /// Bins with the same time.
-    public record Group(BinSet bins, long beforeMs) {}
+    /// Bins with the same times. See [LedgerRecord.Hedged] for those.
+    public record Group(BinSet bins, long beforeMs, long eventsBeforeMs) {
+        private Group with(BinSet others) {
+            return new Group(others, beforeMs, eventsBeforeMs);
+        }
 
-    /// No bin is in two.
+        private boolean isWithin(Group other) {
+            return beforeMs <= other.beforeMs && eventsBeforeMs <= other.eventsBeforeMs;
+        }
+    }
+
     private final List<Group> groups = new ArrayList<>();
 
     /// Whether a standby may have sent what counts on a bin's input of this time.
-    public boolean countOn(int bin, long timeMs) {
+    ///
+    /// @param isEvent whether it is an event that applies where it lies in the lane
+    public boolean countOn(int bin, long timeMs, boolean isEvent) {
         return groups.stream()
-                .anyMatch(group -> timeMs < group.beforeMs() && group.bins().contains(bin));
+                .anyMatch(group -> group.bins().contains(bin)
+                        && (timeMs < group.beforeMs() || (isEvent && timeMs < group.eventsBeforeMs())));
     }
 
-    void add(BinSet bins, long beforeMs) {
-        BinSet raised = groups.stream()
-                .filter(group -> group.beforeMs() >= beforeMs)
-                .map(Group::bins)
-                .reduce(bins, BinSet::minus);
-        groups.replaceAll(group -> new Group(group.bins().minus(raised), group.beforeMs()));
-        groups.add(new Group(raised, beforeMs));
+    void add(Group latest) {
+        groups.replaceAll(
+                group -> group.isWithin(latest) ? group.with(group.bins().minus(latest.bins())) : group);
+        groups.add(latest);
         groups.removeIf(group -> group.bins().isEmpty());
     }
 
@@ -38,8 +45,8 @@ public final class Hedges {
     ///
     /// @param replayedFromMs gives the time of a bin's oldest checkpoint
     void prune(IntToLongFunction replayedFromMs) {
-        groups.removeIf(
-                group -> group.bins().stream().allMatch(bin -> replayedFromMs.applyAsLong(bin) > group.beforeMs()));
+        groups.removeIf(group -> group.bins().stream()
+                .allMatch(bin -> replayedFromMs.applyAsLong(bin) > Math.max(group.beforeMs(), group.eventsBeforeMs())));
     }
 
     /// Null if there are none.

@@ -648,7 +648,8 @@ public final class LaneLedger {
     }
 
     private Verdict onRejected(int by, Rejection rejection) {
-        boolean isOpen = !hedges.countOn(rejection.bin(), rejection.input().timeMs());
+        boolean isOpen =
+                !hedges.countOn(rejection.bin(), rejection.input().timeMs(), rejection.offset() != Rejection.NO_OFFSET);
         return notedIf(
                 isOpen && decides(by, rejection.bin()) && openSenders.areSettled(rejection.bin()),
                 () -> reject(rejection));
@@ -662,7 +663,7 @@ public final class LaneLedger {
                         && !hasDrifted
                         && hedged.bins().stream()
                                 .allMatch(bin -> status(bin).pins().containsKey(hedged.writer())),
-                () -> hedges.add(hedged.bins(), hedged.beforeMs()));
+                () -> hedges.add(new Hedges.Group(hedged.bins(), hedged.beforeMs(), hedged.eventsBeforeMs())));
     }
 
     private void reject(Rejection rejection) {

@@ -201,8 +201,9 @@ public sealed interface LedgerRecord {
     /// It counts unless the follower has missed a decision. See [Hedges].
     ///
     /// @param rejections the [Rejections#total] that it knew
+    /// @param eventsBeforeMs it has got through the events before this time too, ahead of windows that close
     /// @param lasts for the bins' other holders to compare their copies with
-    record Hedged(long writer, long rejections, BinSet bins, long beforeMs, List<Last> lasts)
+    record Hedged(long writer, long rejections, BinSet bins, long beforeMs, long eventsBeforeMs, List<Last> lasts)
             implements LedgerRecord, Versioned {
         /// The last record that is about to be sent to one exchange for a bin.
         public record Last(int bin, Cut.Witness record) {}

@@ -1,6 +1,7 @@
 package dev.tidewater.sim.invariant;
 
 import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Rejection;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
@@ -18,6 +19,9 @@ import java.util.Map;
 public final class HedgesStand implements Invariant {
     private final Layout layout;
     private final Map<Bin, Long> allowedBeforeMs = new HashMap<>();
+    /// The same without the events that have passed windows.
+    private final Map<Bin, Long> appliedBeforeMs = new HashMap<>();
+
     private long records;
 
     public HedgesStand(Layout layout, Brokers brokers) {
@@ -31,11 +35,15 @@ public final class HedgesStand implements Invariant {
     @Override
     public void onDecision(LaneId lane, LedgerRecord record, BinSet bins) {
         if (record instanceof LedgerRecord.Hedged hedged) {
-            hedged.bins().stream()
-                    .forEach(bin -> allowedBeforeMs.merge(new Bin(lane, bin), hedged.beforeMs(), Math::max));
+            for (int bin : hedged.bins().toArray()) {
+                allowedBeforeMs.merge(new Bin(lane, bin), hedged.eventsBeforeMs(), Math::max);
+                appliedBeforeMs.merge(new Bin(lane, bin), hedged.beforeMs(), Math::max);
+            }
         } else if (record instanceof LedgerRecord.Rejected rejected) {
             Bin bin = new Bin(lane, rejected.rejection().bin());
-            if (rejected.rejection().input().timeMs() < allowedBeforeMs.getOrDefault(bin, 0L)) {
+            Map<Bin, Long> closed =
+                    rejected.rejection().offset() == Rejection.NO_OFFSET ? appliedBeforeMs : allowedBeforeMs;
+            if (rejected.rejection().input().timeMs() < closed.getOrDefault(bin, 0L)) {
                 throw broken(rejected + " counts, although a standby has hedged for " + bin + " past that input");
             }
         }

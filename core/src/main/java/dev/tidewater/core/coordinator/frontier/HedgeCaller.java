@@ -16,8 +16,9 @@ import java.util.TreeMap;
 
 /// Asks standbys to hedge for [LateOwners], again and again for as long as those are late. No safety rests on it.
 final class HedgeCaller {
-    /// In one round, for any number of writers. A frontier waits for the latest owners, so those go first.
-    private static final int MOST_CALLS = 64;
+    /// For each exchange in one round, with any number of writers. A frontier waits for the latest owners, so those go
+    /// first.
+    private static final int MOST_CALLS = 32;
 
     private static final long OFFER_MS = 2_500;
 
@@ -42,11 +43,13 @@ final class HedgeCaller {
     }
 
     void doWork(Collection<ExchangeFrontier> exchanges, Outbox outbox, long nowMs, long wallMs) {
-        if (!rounds.isDue(nowMs)) {
-            return;
+        if (rounds.isDue(nowMs)) {
+            exchanges.forEach(exchange -> callLatest(exchange.lateOwners(nowMs, wallMs), outbox));
         }
-        List<Hedge> needs = exchanges.stream()
-                .flatMap(exchange -> exchange.lateOwners(nowMs, wallMs).stream())
+    }
+
+    private void callLatest(List<Hedge> all, Outbox outbox) {
+        List<Hedge> needs = all.stream()
                 .filter(need -> offers.containsKey(need.lane()))
                 .sorted(Comparator.comparingLong(Hedge::reachedMs))
                 .toList();

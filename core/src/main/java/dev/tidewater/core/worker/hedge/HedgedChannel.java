@@ -1,5 +1,6 @@
 package dev.tidewater.core.worker.hedge;
 
+import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.message.CoordinatorMessage.Hedge;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.worker.cursor.Cursor;
@@ -25,6 +26,8 @@ final class HedgedChannel {
     final int channel;
     final int exchange;
 
+    private final BinRunner runner;
+    private final AppendWatch appends;
     private final Map<Integer, Sent> sent = new HashMap<>();
 
     /// Where the cursors stood at the last call, and at the one before.
@@ -36,7 +39,9 @@ final class HedgedChannel {
     private long calledMs;
     private long restsUntilMs;
 
-    HedgedChannel(int channel, int exchange) {
+    HedgedChannel(BinRunner runner, int channel, int exchange, AppendWatch appends) {
+        this.appends = appends;
+        this.runner = runner;
         this.channel = channel;
         this.exchange = exchange;
     }
@@ -48,9 +53,20 @@ final class HedgedChannel {
         }
         call = latest;
         calledMs = nowMs;
+        appends.look(nowMs);
         reachedBeforeMs = reachedMs;
         reachedMs = new HashMap<>();
-        cursors.forEach(cursor -> reachedMs.put(cursor, cursor.frontierMs()));
+        cursors.forEach(cursor -> reachedMs.put(cursor, frontierMs(cursor)));
+    }
+
+    /// Whether it can go on while windows close.
+    boolean passesWindows() {
+        return runner.isOfEventsAlone(channel);
+    }
+
+    /// A cursor's bins have produced all of its records before this time.
+    long frontierMs(Cursor cursor) {
+        return passesWindows() && !cursor.keepsEvents() ? cursor.frontierMs(channel) : cursor.frontierMs();
     }
 
     /// The last one, unless that is stale.
@@ -61,15 +77,22 @@ final class HedgedChannel {
             reachedMs = Map.of();
             reachedBeforeMs = Map.of();
             sent.clear();
+            appends.forget();
         }
         return call;
+    }
+
+    /// Whether the last call names some of a cursor's bins.
+    boolean concerns(Cursor cursor) {
+        return call != null && !call.bins().intersect(cursor.following()).isEmpty();
     }
 
     /// Whether a cursor was ahead of the owners a call ago already. If the lane itself is late, it is not.
     boolean gainsBy(Cursor cursor, Hedge asked, long nowMs) {
         return nowMs >= restsUntilMs
+                && appends.isPrompt(nowMs)
                 && reachedBeforeMs.getOrDefault(cursor, 0L) > asked.reachedMs()
-                && cursor.frontierMs() > asked.fromMs();
+                && frontierMs(cursor) > asked.fromMs();
     }
 
     /// The time of the first records that a bin has to send, if the leader has all those before `fromMs`.

@@ -2,6 +2,7 @@ package dev.tidewater.core.worker.hedge;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.Hedges;
 import dev.tidewater.core.ledger.LaneLedger;
@@ -14,6 +15,7 @@ import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.worker.context.ControlAppender;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.cursor.Cursor;
@@ -22,17 +24,21 @@ import dev.tidewater.core.worker.holding.Agreement;
 import dev.tidewater.core.worker.holding.Holding;
 import dev.tidewater.core.worker.output.AckBarrier;
 import dev.tidewater.core.worker.output.Outlet;
+import dev.tidewater.core.worker.schedule.Share;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /// Sends a lane's records to the exchanges for bins that this writer only follows, while the leader says that their
 /// owner is late. The owner still sends them too, and receivers drop the repeats. See `journal/hedging.md`.
 ///
 /// Each step is first [Hedged] in the ledger, and sent once that record has been read back and counts.
 public final class Hedger {
-    /// With more unacknowledged, the exchanges are what is slow, and this writer's own output would suffer.
-    private static final long MOST_BACKLOG_BYTES = 256 << 10;
+    /// A standby that is further behind is short of time itself, and should spend it on catching up.
+    private static final long LEVEL_MS = 250;
+    /// One that is further behind has done more than wait out a closing, so its events are not hurried either.
+    private static final long HURRIED_MS = 750;
 
     private record Step(Hedged claim, List<Batch> batches) {}
 
@@ -59,6 +65,7 @@ public final class Hedger {
             WriterContext context,
             LaneId lane,
             LaneLedger ledger,
+            BinRunner runner,
             Cursors cursors,
             Outlet outlet,
             ControlAppender controls) {
@@ -71,9 +78,16 @@ public final class Hedger {
         List<Channel> all = context.layout().stage(lane.stage()).channels();
         for (int channel = 0; channel < all.size(); channel++) {
             if (all.get(channel) instanceof Channel.Exchange(int exchange)) {
-                channels.add(new HedgedChannel(channel, exchange));
+                channels.add(new HedgedChannel(
+                        runner, channel, exchange, watch(context.layout().stage(exchange))));
             }
         }
+    }
+
+    private AppendWatch watch(Stage exchange) {
+        return new AppendWatch(IntStream.range(0, exchange.lanes())
+                .mapToObj(index -> context.log().appender(exchange.partition(index)))
+                .toList());
     }
 
     /// See [dev.tidewater.core.message.CoordinatorMessage.Roles#isTrusted].
@@ -119,16 +133,34 @@ public final class Hedger {
         }
     }
 
-    /// Follows the cursors' turn.
-    public void advance(long nowMs) {
+    /// Has the standbys' events run promptly while a channel is called for that no closing holds up. The others are
+    /// called for in most closings, which a standby would only slow by hurrying.
+    public void submit(long nowMs) {
         if (!isCalled) {
             return;
         }
-        isCalled =
-                channels.stream().filter(channel -> channel.call(nowMs) != null).count() > 0;
-        if (isStepDue && steps.isEmpty() && mayHedge() && !outlet.hasBacklogOver(MOST_BACKLOG_BYTES)) {
+        List<HedgedChannel> called =
+                channels.stream().filter(channel -> channel.call(nowMs) != null).toList();
+        isCalled = !called.isEmpty();
+        for (Cursor cursor : cursors.all()) {
+            boolean isUrgent = cursor.isStandby()
+                    && isFit(cursor)
+                    && cursor.behindMs() <= HURRIED_MS
+                    && called.stream().anyMatch(channel -> channel.passesWindows() && channel.concerns(cursor));
+            cursor.setHedging(isUrgent);
+            if (isUrgent && !context.state().isFull()) {
+                context.scheduler().submit(Share.LATER_STAGES, cursor::advanceHedged);
+            }
+        }
+    }
+
+    /// Follows the cursors' turn.
+    public void advance(long nowMs) {
+        if (isStepDue && steps.isEmpty() && mayHedge() && !outlet.isCongested()) {
             isStepDue = false;
-            cursors.all().stream().filter(this::isFit).forEach(cursor -> claim(cursor, nowMs));
+            cursors.all().stream()
+                    .filter(cursor -> isFit(cursor) && cursor.behindMs() <= LEVEL_MS)
+                    .forEach(cursor -> claim(cursor, nowMs));
         }
     }
 
@@ -142,6 +174,7 @@ public final class Hedger {
                     ledger.rejections().total(),
                     batches.stream().map(Batch::bins).reduce(BinSet.EMPTY, BinSet::union),
                     cursor.frontierMs(),
+                    batches.stream().mapToLong(batch -> batch.beforeMs).max().orElseThrow(),
                     batches.stream().flatMap(batch -> batch.lasts().stream()).toList());
             controls.record(claim);
             steps.add(new Step(claim, batches));
@@ -153,7 +186,7 @@ public final class Hedger {
         if (call == null || !channel.gainsBy(cursor, call, nowMs)) {
             return Optional.empty();
         }
-        Batch batch = new Batch(channel, call.fromMs(), cursor.frontierMs());
+        Batch batch = new Batch(channel, call.fromMs(), channel.frontierMs(cursor));
         for (int bin : call.bins().intersect(cursor.following()).toArray()) {
             Holding holding = requireNonNull(cursor.member(bin));
             Cut marked = ledger.marks().cut(bin);

@@ -128,7 +128,7 @@ public final class LaneWorker implements AutoCloseable {
         this.holdings = new LaneHoldings(context, id, outlet, loader);
         this.tenures = new Tenures(context, id, ledger, outlet, controls, loader, holdings);
         this.rejecter = new Rejecter(context, id, ledger, runner, holdings, cursors, loader, controls);
-        this.hedger = new Hedger(context, id, ledger, cursors, outlet, controls);
+        this.hedger = new Hedger(context, id, ledger, runner, cursors, outlet, controls);
         this.spare = new SpareForwarder(context, id, ledger, input, outlet, doubted);
         this.marker = new Marker(context, id, ledger, cursors, outlet, controls, holdings.changes);
         this.checkpointer = new Checkpointer(context, id, ledger, cursors, outlet, marker, holdings.changes);
@@ -184,6 +184,7 @@ public final class LaneWorker implements AutoCloseable {
         worked |= tenures.advanceScans();
         worked |= doubted.compare(COMPARED_PER_CYCLE);
         cursors.submit();
+        hedger.submit(context.clock().nowMs());
         combiner.submit();
         if (isInformed) {
             spare.submit();

@@ -162,7 +162,7 @@ public final class Rejecter implements AutoCloseable {
     /// A rejection that is on its way will not count, if a standby has got through its input first.
     private void reopenOvertaken() {
         cases.forEach((suspect, open) -> {
-            if (ledger.hedges().countOn(suspect.bin, suspect.id.timeMs())) {
+            if (ledger.hedges().countOn(suspect.bin, suspect.id.timeMs(), suspect.isEvent())) {
                 open.proposedIn = NO_GENERATION;
             }
         });

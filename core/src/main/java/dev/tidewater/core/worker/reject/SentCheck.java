@@ -71,7 +71,7 @@ final class SentCheck implements AutoCloseable {
         if (copy.cursor.position() < holding.checkpointOffset()
                 || (isPassable && timeMs <= ledger.status(suspect.bin).current().timeMs())
                 || timeMs < holding.reachedMs()
-                || ledger.hedges().countOn(suspect.bin, timeMs)
+                || ledger.hedges().countOn(suspect.bin, timeMs, suspect.isEvent())
                 || wasAnsweredByFormerLayout(timeMs)
                 || (ledger.saving() != null && ledger.saving().countsOn(suspect.bin, timeMs))
                 || (!isPassable && timeMs < ownership.reportedMs())
