@@ -127,6 +127,17 @@ public record Scenario(
     }
 
     /// The library's operators, whose state is often cold if there are faults.
+    /// Any of the jobs, most often those with built-in operators.
+    static Scenario drawForErasures(long seed) {
+        return switch ((int) (seed % 7)) {
+            case 0, 1 -> drawForOperators(seed);
+            case 2 -> drawForOwnTime(seed);
+            case 3 -> drawForTables(seed);
+            case 4 -> drawForTotals(seed);
+            default -> draw(seed);
+        };
+    }
+
     static Scenario drawForOperators(long seed) {
         return drawOftenCold(seed, Traffic::drawForOperators);
     }

@@ -19,6 +19,9 @@ public final class Seeds {
     /// From here on, each seed is a run among brokers with queues and slow spells.
     public static final long FIRST_WITH_TRIOS = 500_000_000;
 
+    /// From here on, keys are erased beside the other faults.
+    public static final long FIRST_WITH_ERASURES = 700_000_000;
+
     /// From here to the first [WholeRun], standbys often hedge.
     public static final long FIRST_WITH_HEDGES = 900_000_000;
 
@@ -77,6 +80,10 @@ public final class Seeds {
         if (seed >= FIRST_WITH_HEDGES) {
             Simulation late = new Simulation(Scenario.drawForHedges(seed), trace);
             return (seed % 17 < 3 ? late.withSavepoints() : late).run();
+        }
+        if (seed >= FIRST_WITH_ERASURES) {
+            Simulation erasing = new Simulation(Scenario.drawForErasures(seed), trace).withErasures();
+            return (seed % 5 < 2 ? erasing.withSavepoints() : erasing).run();
         }
         if (seed >= FIRST_WITH_TRIOS) {
             Simulation slow = new Simulation(Scenario.drawForOpenSenders(seed), trace).amongSlowTrios();

@@ -111,6 +111,7 @@ public final class Simulation {
     private final World world;
     private final Cluster cluster;
     private boolean takesSavepoints;
+ private boolean erases;
     private long savedItems;
 
     /// Tells the story of the run to `trace`, if there is one.
@@ -130,6 +131,12 @@ public final class Simulation {
 
     public World world() {
         return world;
+    }
+
+    /// Has some of its keys erased now and then.
+    public Simulation withErasures() {
+        erases = true;
+        return this;
     }
 
     /// Has savepoints taken throughout. In some runs they are final, and the run ends where the job stops.
@@ -229,6 +236,9 @@ public final class Simulation {
             } else if (!calm && scenario.seed() % 3 == 0 && scenario.workload() instanceof Traffic) {
                 operator.startUpgrading(scenario.durationNs());
             }
+        }
+        if (erases && !calm && scenario.workload() instanceof Traffic traffic) {
+            operator.startErasing(scenario.durationNs(), traffic.keys());
         }
         Archivist archivist = null;
         Dice archivistsDice = new Dice(scenario.seed()).split().split();

@@ -13,21 +13,21 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/// Erasures that need no store. An id has a line for each, the newest first, with its version, time, stages and keys.
+/// Erasures that need no store. An id lists them all, the newest first, each with its version, time, stages and keys.
 public final class SimErasures {
     private SimErasures() {}
 
     /// For the version that follows `newest`.
     public static Erasure.Ref after(JobVersion newest, long timeMs, List<String> stages, List<String> keys) {
         int version = newest.number() + 1;
-        String line = "%d;%d;%s;%s".formatted(version, timeMs, String.join(",", stages), String.join(",", keys));
+        String own = "%d;%d;%s;%s".formatted(version, timeMs, String.join(",", stages), String.join(",", keys));
         Erasure.Ref previous = newest.erasure();
-        return new Erasure.Ref(version, previous == null ? line : line + "\n" + previous.id());
+        return new Erasure.Ref(version, previous == null ? own : own + " after " + previous.id());
     }
 
     public static Erasure of(Erasure.Ref ref) {
-        String[] lines = ref.id().split("\n", 2);
-        String[] fields = lines[0].split(";", -1);
+        String[] parts = ref.id().split(" after ", 2);
+        String[] fields = parts[0].split(";", -1);
         return new Erasure(
                 Long.parseLong(fields[1]),
                 fields[2].isEmpty() ? List.of() : List.of(fields[2].split(",", -1)),
@@ -35,7 +35,7 @@ public final class SimErasures {
                         .map(key -> key.getBytes(UTF_8))
                         .toList()),
                 Integer.MAX_VALUE,
-                lines.length == 1 ? null : new Erasure.Ref(Integer.parseInt(lines[1].split(";", 2)[0]), lines[1]));
+                parts.length == 1 ? null : new Erasure.Ref(Integer.parseInt(parts[1].split(";", 2)[0]), parts[1]));
     }
 
     /// The keys that a version itself takes from a stage, or null.
