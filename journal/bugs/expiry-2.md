@@ -3,5 +3,8 @@
 - **Found by** trying situations that users of other stream processors have reported, on 0.6.0.
 - **How it showed.** Ten keys put and removed a value with a time to live 100,000 times. No value was live, but a savepoint had 200,010 items. All answers were right.
 - **Cause.** No timer can be deleted. Removing a value leaves its timer and the note of what that watches, and the next put makes another pair.
-- **What would end it.** Timers that can be deleted. An empty cell that keeps its timer would bound only the keys that come again. Neither was tried.
-- **Test.** `GrowingCostsTest`, which is expected to fail.
+- **Fix.** From the seventh rules on, a removed value's timer becomes a spare of its key, and the key's next new value takes it over. A key then has no more timers than it has lately had values at once.
+  The top of the spares lies in the cell that a new value reads anyway. A removal now reads its cell, and writes up to three more.
+- **Not chosen.** An empty cell that keeps its timer helps only the same entry of a map. Timers that start early and back off would bound all cases, but make a value that is never removed fire several.
+- **What is left.** A key that never comes back keeps its timers until they are due, and so does a cancelled timeout whose tag is not used again. That needs the agenda to delete timers, also in its pages.
+- **Test.** `GrowingCostsTest`, whose case for what is left is expected to fail.

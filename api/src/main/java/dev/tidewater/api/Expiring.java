@@ -4,7 +4,9 @@ import dev.tidewater.api.ExpiringCells.Cell;
 import dev.tidewater.api.graph.ExpiringStates;
 import dev.tidewater.api.graph.Leap;
 import dev.tidewater.api.graph.OwnTimers;
+import dev.tidewater.api.graph.Rules;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +24,11 @@ final class Expiring<K, I, O> implements KeyedFunction<K, I, O>, OwnTimers, Expi
 
     /// For each timer, the name of the state and the entry that it watches.
     private final Shelf<List<byte[]>> watched = new Shelf<>(SHELF, Codecs.listOf(Codecs.bytes()));
+
+    private final SpareTimers spares = new SpareTimers(watched);
+
+    /// Nodes that follow earlier rules would break their stack.
+    private final boolean keepsSpares = Rules.ofCaller() >= Rules.SEVENTH;
 
     Expiring(KeyedFunction<K, I, O> function, List<TimeToLive> lives, boolean isOfFirstFormat) {
         this.function = function;
@@ -140,6 +147,11 @@ final class Expiring<K, I, O> implements KeyedFunction<K, I, O>, OwnTimers, Expi
         if (where == null) {
             return;
         }
+        if (SpareTimers.isSpare(where)) {
+            spares.unlink(context, ticket);
+            watched.remove(context, ticket);
+            return;
+        }
         ExpiringCells cells = cellsByName.get(Codecs.decode(Codecs.strings(), where.getFirst()));
         Cell cell = cells == null ? null : context.get(cells.stored(), where.getLast());
         if (cells == null || cell == null || cell.ticket() != ticket) {
@@ -256,7 +268,7 @@ final class Expiring<K, I, O> implements KeyedFunction<K, I, O>, OwnTimers, Expi
             if (cells == null) {
                 context.remove(state);
             } else {
-                context.remove(cells.stored(), NO_ENTRY);
+                removeCell(cells, NO_ENTRY);
             }
         }
 
@@ -266,8 +278,24 @@ final class Expiring<K, I, O> implements KeyedFunction<K, I, O>, OwnTimers, Expi
             if (cells == null) {
                 context.remove(state, entry);
             } else {
-                context.remove(cells.stored(), Codecs.encode(state.keyCodec(), entry));
+                removeCell(cells, Codecs.encode(state.keyCodec(), entry));
             }
+        }
+
+        /// Its timer becomes a spare, unless the note for that has been dropped.
+        private void removeCell(ExpiringCells cells, byte[] entry) {
+            Cell cell = keepsSpares && !cells.isPage(entry) ? context.get(cells.stored(), entry) : null;
+            List<byte[]> note = cell == null ? null : watched.find(context, cell.ticket());
+            if (cell != null
+                    && note != null
+                    && Arrays.deepEquals(note.toArray(), noteOf(cells, entry).toArray())) {
+                spares.add(context, cell.ticket(), cell.expiresMs());
+            }
+            context.remove(cells.stored(), entry);
+        }
+
+        private static List<byte[]> noteOf(ExpiringCells cells, byte[] entry) {
+            return List.of(Codecs.encode(Codecs.strings(), cells.stored().name()), entry);
         }
 
         private <T> @Nullable T read(ExpiringCells cells, byte[] entry, Codec<T> codec) {
@@ -292,9 +320,12 @@ final class Expiring<K, I, O> implements KeyedFunction<K, I, O>, OwnTimers, Expi
         }
 
         private long watch(ExpiringCells cells, byte[] entry, long expiresMs) {
-            long ticket = watched.add(
-                    context,
-                    List.of(Codecs.encode(Codecs.strings(), cells.stored().name()), entry));
+            long spare = spares.take(context, expiresMs);
+            if (spare != Shelf.NO_TICKET) {
+                watched.put(context, spare, noteOf(cells, entry));
+                return spare;
+            }
+            long ticket = watched.add(context, noteOf(cells, entry));
             context.setTimer(expiresMs, Long.MIN_VALUE + ticket);
             return ticket;
         }

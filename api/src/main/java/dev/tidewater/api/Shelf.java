@@ -3,6 +3,7 @@ package dev.tidewater.api;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -12,12 +13,43 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Tickets count up from 0, and start again once the shelf is empty, when it leaves no state behind.
 final class Shelf<T> {
-    private record Tickets(long next, long held) {
-        static final Tickets NONE = new Tickets(0, 0);
-        static final Codec<Tickets> CODEC = Codecs.mapped(
+    static final long NO_TICKET = -1;
+
+    private record Tickets(long next, long held, long marked) {
+        static final Tickets NONE = new Tickets(0, 0, NO_TICKET);
+
+        private static final Codec<Tickets> UNMARKED = Codecs.mapped(
                 Stamped.codec(Codecs.longs()),
-                stored -> new Tickets(stored.stamp(), stored.value()),
+                stored -> new Tickets(stored.stamp(), stored.value(), NO_TICKET),
                 tickets -> new Stamped<>(tickets.next, tickets.held));
+
+        /// A marked ticket follows the counts, and leaves their form as it is.
+        static final Codec<Tickets> CODEC = new Codec<>() {
+            @Override
+            public String type() {
+                return UNMARKED.type();
+            }
+
+            @Override
+            public Form storedForm() {
+                return UNMARKED.storedForm();
+            }
+
+            @Override
+            public void encode(Tickets tickets, ByteWriter out) {
+                out.putLong(tickets.next);
+                out.putLong(tickets.held);
+                if (tickets.marked != NO_TICKET) {
+                    out.putLong(tickets.marked);
+                }
+            }
+
+            @Override
+            public Tickets decode(byte[] bytes, int offset, int length) {
+                ByteBuffer in = ByteBuffer.wrap(bytes, offset, length);
+                return new Tickets(in.getLong(), in.getLong(), in.hasRemaining() ? in.getLong() : NO_TICKET);
+            }
+        };
     }
 
     private final ValueState<Tickets> tickets;
@@ -35,8 +67,24 @@ final class Shelf<T> {
     long add(Context<?, ?> context, T value) {
         Tickets before = requireNonNullElse(context.get(tickets), Tickets.NONE);
         context.put(values, before.next, value);
-        context.put(tickets, new Tickets(before.next + 1, before.held + 1));
+        context.put(tickets, new Tickets(before.next + 1, before.held + 1, before.marked));
         return before.next;
+    }
+
+    /// Replaces the value of a ticket that it holds.
+    void put(Context<?, ?> context, long ticket, T value) {
+        context.put(values, ticket, value);
+    }
+
+    /// The one ticket that its user has singled out, or [#NO_TICKET].
+    long marked(Context<?, ?> context) {
+        return requireNonNullElse(context.get(tickets), Tickets.NONE).marked;
+    }
+
+    /// It must hold some value.
+    void mark(Context<?, ?> context, long ticket) {
+        Tickets before = requireNonNull(context.get(tickets));
+        context.put(tickets, new Tickets(before.next, before.held, ticket));
     }
 
     T get(Context<?, ?> context, long ticket) {
@@ -54,7 +102,7 @@ final class Shelf<T> {
         if (before.held == 1) {
             context.remove(tickets);
         } else {
-            context.put(tickets, new Tickets(before.next, before.held - 1));
+            context.put(tickets, new Tickets(before.next, before.held - 1, before.marked));
         }
     }
 
