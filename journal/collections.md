@@ -53,11 +53,4 @@ Only the scene with a real jar showed that. The code that shows a value now runs
 - `runningWindow` and `sessionsByOwnTime` have no collecting form, so a list in their totals still takes quadratic time.
 - A collected window whose result is rejected leaves its pages behind.
 
-### Erasing a key
-
-This was not built. It lacks the same list, and these are the parts that it needs:
-
-1. A signed record in the key's lane of each chosen stage, so that every copy of the bin erases at one logical time.
-2. A set of erased keys in the bin's checkpoint. Such a key's cells get new names from then on, and its earlier timers, rows and waiting records are dropped when they fall due.
-3. A filter in the merges of the storage engine, and one forced merge of the bin. The last copy is gone once restore points and input older than that have expired.
-4. The same set in savepoints, and a list outside the job that a restore of an older savepoint applies again.
+Erasing a key lacked the same list, and [got a search instead](erasure.md).

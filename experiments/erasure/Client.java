@@ -8,7 +8,7 @@ import org.apache.kafka.common.serialization.*;
 
 /// Feeds [Diaries] and checks its answers, with Kafka's own clients and none of Tidewater's code.
 public final class Client {
-    /// `BOOTSTRAP fill PREFIX KEYS NOTES`, `BOOTSTRAP live KEYS SECONDS` or `BOOTSTRAP check TIME_MS KEY_FILE`.
+    /// `BOOTSTRAP fill PREFIX KEYS NOTES`, `BOOTSTRAP live KEYS STOP_FILE` or `BOOTSTRAP check TIME_MS KEY_FILE`.
     public static void main(String[] args) throws Exception {
         Map<String, Object> kafka = Map.of("bootstrap.servers", args[0], "linger.ms", args[1].equals("fill") ? 50 : 0);
         if (args[1].equals("check")) {
@@ -26,7 +26,7 @@ public final class Client {
                 return;
             }
             Random random = new Random();
-            for (long endMs = System.currentTimeMillis() + 1000 * Long.parseLong(args[3]); System.currentTimeMillis() < endMs; Thread.sleep(5)) {
+            for (; !Files.exists(Path.of(args[3])); Thread.sleep(5)) {
                 producer.send(new ProducerRecord<>("notes", "k" + random.nextInt(Integer.parseInt(args[2])), "live"));
             }
         }

@@ -30,7 +30,8 @@ final class ErasureText {
         if (spec.restoredMs() != 0) {
             lines.add("The store of the job that this one was restored from has them too, until you delete it.");
         }
-        lines.add("Earlier input stays in the job's own topics for as long as those restore points.");
+        lines.add(
+                "Earlier input stays in the job's own topics for as long as those restore points, and on the brokers' disks until Kafka deletes its segments.");
         lines.add(
                 "Sinks, the rejects, bridged topics and tables keep their records. `tidewater erase --list` shows what is left.");
         return String.join("\n", lines);

@@ -111,7 +111,7 @@ public final class Simulation {
     private final World world;
     private final Cluster cluster;
     private boolean takesSavepoints;
- private boolean erases;
+    private boolean erases;
     private long savedItems;
 
     /// Tells the story of the run to `trace`, if there is one.

@@ -1,6 +1,7 @@
 package dev.tidewater.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidewater.sim.whole.Event;
 import dev.tidewater.sim.whole.WholeRun;
 import java.util.List;

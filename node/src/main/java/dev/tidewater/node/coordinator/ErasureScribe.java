@@ -4,6 +4,7 @@ import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.view.ErasureView;
 import dev.tidewater.core.model.Erasure;
 import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.savepoint.SavepointRun;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.job.ErasureNotes;
 import dev.tidewater.node.job.VersionStore;
@@ -22,6 +23,9 @@ final class ErasureScribe {
 
     private static final long RETRY_NS = 60_000_000_000L;
 
+    /// All that decides which notes are due.
+    private record Seen(int erasedThrough, List<SavepointRun> savepoints) {}
+
     private final Cluster cluster;
     private final VersionStore versions;
     private final CoordinatorLoop loop;
@@ -31,6 +35,8 @@ final class ErasureScribe {
 
     private final Map<String, Long> failedNs = new HashMap<>();
 
+    private Seen seen = new Seen(0, List.of());
+
     ErasureScribe(Cluster cluster, VersionStore versions, CoordinatorLoop loop) {
         this.cluster = cluster;
         this.versions = versions;
@@ -38,15 +44,24 @@ final class ErasureScribe {
     }
 
     void catchUp() {
-        List<ErasureView> erasures = loop.view(Coordinator::erasures);
-        List<JobVersion> all = erasures.isEmpty() ? List.of() : loop.view(Coordinator::upgrades);
-        for (ErasureView erasure : erasures) {
+        List<JobVersion> all = loop.view(Coordinator::upgrades);
+        Seen now = new Seen(
+                JobVersion.newestOf(all).erasedThrough(),
+                loop.view(leader -> leader.savepoints().view().runs()));
+        if (now.erasedThrough() == 0 || (now.equals(seen) && failedNs.isEmpty())) {
+            return;
+        }
+        for (ErasureView erasure : loop.view(Coordinator::erasures)) {
+            if (erasure.version() > now.erasedThrough()) {
+                break;
+            }
             Erasure.Ref ref = all.get(erasure.version() - JobVersion.FIRST - 1)
                     .ownErasure()
                     .orElseThrow();
             note(ref, cluster.job().store(cluster.config()), false);
             erasure.savepoints().forEach(url -> note(ref, url, true));
         }
+        seen = now;
     }
 
     private void note(Erasure.Ref ref, String url, boolean isSavepoint) {
@@ -60,6 +75,7 @@ final class ErasureScribe {
                 ErasureNotes.put(place, cluster.job().id(), versions.erasure(ref));
             }
             noted.put(url, ref.version());
+            failedNs.remove(url);
         } catch (IOException | IllegalArgumentException e) {
             if (failedNs.put(url, System.nanoTime()) == null) {
                 LOG.warn("The erasure of version {} cannot be noted in {}: {}", ref.version(), url, e.toString());

@@ -84,7 +84,8 @@ public final class Operator {
 
     /// Erases some keys a few times, at notice as short as that of [#startUpgrading].
     public void startErasing(long durationNs, int busyKeys) {
- Supplier<String> anyKey = () -> dice.chance(0.7) ? "k" + dice.scale(1, busyKeys) : dice.pick(List.of("r", "g", "")) + dice.below(16);
+        Supplier<String> anyKey = () ->
+                dice.chance(0.7) ? "k" + dice.scale(1, busyKeys) : dice.pick(List.of("r", "g", "")) + dice.below(16);
         for (int left = dice.between(2, 8); left > 0; left--) {
             List<String> keys = Stream.generate(anyKey).limit(dice.scale(1, 30)).toList();
             long noticeMs = dice.scale(1, 3_000);

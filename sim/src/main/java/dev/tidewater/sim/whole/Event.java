@@ -31,7 +31,9 @@ public enum Event {
     /// As [#LOSS_IN_RESTORE], but the savepoint is whole already, and the bridged topic goes back.
     LOSS_OF_PARCELS_AFTER_STOP,
     /// The same for the bridge's copies.
-    LOSS_OF_COPIES_AFTER_STOP;
+    LOSS_OF_COPIES_AFTER_STOP,
+    /// The workers stop and start one at a time, as `restart` has them. Half of the seeds with erasures draw it.
+    RESTART;
 
     static final List<Event> DRAWN = List.of(
             MOVES,

@@ -16,6 +16,7 @@ import dev.tidewater.core.resize.Sizes;
 import dev.tidewater.core.savepoint.SavepointRun;
 import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.sim.cluster.WorkerNode;
 import dev.tidewater.sim.cluster.World;
 import dev.tidewater.sim.fault.Fault;
 import dev.tidewater.sim.fault.Operator;
@@ -28,6 +29,7 @@ import dev.tidewater.sim.world.Scheduler;
 import dev.tidewater.sim.world.Violation;
 import java.io.PrintStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -40,6 +42,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -111,7 +114,7 @@ public final class WholeRun {
     public WholeRun(long seed, List<Event> events, @Nullable PrintStream trace) {
         this.events = events;
         dice = new Dice(seed).split();
-        erasuresDice = seed / 10_000_000 % 10 == ERASING_DIGIT ? new Dice(seed ^ 2).split() : null;
+        erasuresDice = erases(seed) ? new Dice(seed ^ 2).split() : null;
         scheduler = new Scheduler(trace);
         partitioning = dice.pick(List.of(Partitioning.ANY, Partitioning.JAVA));
         registry = seed % 4 == 2 ? new SimRegistry(scheduler, new Dice(-seed)) : null;
@@ -161,9 +164,17 @@ public final class WholeRun {
 
     public static List<Event> eventsOf(long seed) {
         Dice dice = new Dice(~seed).split();
-        return Stream.generate(() -> dice.pick(Event.DRAWN))
+        List<Event> events = Stream.generate(() -> dice.pick(Event.DRAWN))
                 .limit(dice.between(2, 6))
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (erases(seed) && dice.chance(0.5)) {
+            events.add(dice.below(events.size()), Event.RESTART);
+        }
+        return List.copyOf(events);
+    }
+
+    private static boolean erases(long seed) {
+        return seed / 10_000_000 % 10 == ERASING_DIGIT;
     }
 
     /// Where there are losses, restore points have to reach back over the whole run.
@@ -235,6 +246,7 @@ public final class WholeRun {
         switch (event) {
             case MOVES -> move();
             case UPGRADE -> upgrade();
+            case RESTART -> restartWorkers();
             case SKIP -> {
                 long value = dice.chance(0.6) ? WholeJob.HANGS : WholeJob.BREAKS;
                 scheduler.after(dice.scale(10, 10_000) * MS, () -> producers.plant(value));
@@ -334,6 +346,27 @@ public final class WholeRun {
             return job.view(leader -> leader.status().workers().stream().noneMatch(StatusView.WorkerView::draining))
                     .orElse(false);
         });
+    }
+
+    /// Each has to hand over its bins and end by itself, and the job has to run again before the next one's turn.
+    private void restartWorkers() {
+        for (WorkerNode worker : List.copyOf(job.cluster().workers())) {
+            job.awaitRunning();
+            if (worker.isRunning()) {
+                // The last one has nobody to hand over to.
+                if (job.cluster().workers().stream()
+                                .filter(WorkerNode::isRunning)
+                                .count()
+                        > 1) {
+                    worker.leave();
+                } else {
+                    worker.cease();
+                }
+                job.await(worker.machine() + " has stopped", () -> !worker.isRunning());
+                worker.start();
+                job.pass(dice.scale(1_000, 5_000) * MS);
+            }
+        }
     }
 
     /// A lane that hears of a version late begins it late, so no fault strikes until all have heard.
