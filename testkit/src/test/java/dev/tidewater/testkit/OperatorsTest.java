@@ -133,7 +133,7 @@ class OperatorsTest {
         for (int timeMs = 0; timeMs < 100; timeMs++) {
             sendAt(tester, timeMs, "v");
         }
-        assertThat(tester.stateSize()).isEqualTo(7);
+        assertThat(tester.stateSize()).isEqualTo(5);
         finish(tester, "timer-3@500");
     }
 
