@@ -117,8 +117,9 @@ class GrowingCostsTest {
         List<String> right = new ArrayList<>();
         long nowMs = 0;
         for (int step = 0; step < 1_000; step++) {
-            long timeMs = nowMs += random.nextInt(12);
-            long order = 1 + random.nextInt(Orders.IDS);
+            nowMs += random.nextInt(12);
+            long timeMs = nowMs;
+            long order = 1L + random.nextInt(Orders.IDS);
             boolean puts = random.nextInt(10) < (step / 100 % 2 == 0 ? 8 : 2);
             tester.advanceTo(timeMs);
             tester.send("orders", "ann", puts ? order : -order);
