@@ -222,6 +222,7 @@ These entries hold methods and findings more than choices.
 | [Whole records](whole-records.md) | Headers travel only for jobs that read them, a chosen key is a stage, and a compacted sink's keys go back with the job. |
 | [Standbys that stay](standbys-that-stay.md) | They fall behind when time is short, and move their pins without a reload. |
 | [Large failures](large-failures.md) | Closed links shorten an election, and small busy bins are stored sooner. |
+| [Hedging](hedging.md) | A standby records how far it has got, and then sends a late owner's records to later stages. |
 | [Slow workers](slow-workers.md) | An owner is compared with its own standbys, and loses its bins to them. |
 | [One controller for hot and slow workers](controller.md) | It replaces demotion and the autopilot's rebalancing, tells hot from slow by an event's cost, and hands the excess to standbys. |
 | [Early reports](early-reports.md) | A thread at its limit reports every 40 ms, and releases its bins where it stands. |

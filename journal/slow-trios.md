@@ -24,7 +24,8 @@ It needs no new question to the brokers. Its leaders stay where they are. A clus
 The trio was named after **19.8 s, where the target is 5.** The move took 2.3 s, and the scores' p99 went from 17 ms to 872 and then to 13. No worker was evicted.
 
 We did not trace the late naming. A broker that is stopped for 45 ms at a time answers only about half of the questions 20 ms late, and all three must reach 14 in 20 within five seconds of each other.
-Adding up the three brokers' evidence should be quicker, and has not been tried.
+The three brokers' evidence is now added up. In one run each at 4,000 events/s on eleven cores, the trio was named after 4.9 s without that and 4.5 s with it, so no gain is shown.
+The questions come every 100 ms and the stops every 50, so a broker may also be asked only while it runs, for seconds on end.
 
 Two earlier runs had six brokers, 500 events/s and four cores of an overloaded machine, so their times say little. Every output was right in both.
 

@@ -1,6 +1,6 @@
 # K2-43: Later stages wait for a slow worker
 
-**Open** for short pauses, and for bins without a warm standby. Otherwise a slow worker now [loses its bins](../slow-workers.md).
+**Open** for bins without a standby that keeps up and has agreed with a mark, as in the first seconds of its copy. Otherwise standbys [hedge](../hedging.md), and a slow worker [loses its bins](../slow-workers.md).
 
 - **Found by** the run with [400 workers](../fifty-workers.md), where a pause in a move made scores wait 3.7 s, and by reading.
 - **How it shows.** In the simulator, one worker in eight pauses for 0.9 s. A later stage's handoff between two others ends 821 ms after its planned time, and 14 ms after it without the pause. A first stage's handoff does not wait: 8 ms.
