@@ -171,7 +171,8 @@ All of these are for correctness.
 | [Dropping repeats](dropping-repeats.md) | Each id is kept with the time at which it passed. |
 | [JSON that loses nothing](json-loses-nothing.md) | A value is kept whole or refused, and a hidden field is never published | Correctness |
 | [Arrays in state](state-arrays.md) | Typed loops that keep the stored form | A get and a put of a `float[600]` take about 3 µs, which was the aim. They took 120. |
-| [Lists and collected windows](collections.md) | Built from entries and timers, with pages that are written once | A collected value takes under 2 µs at any size, against 97 in a window of 10,000. Erasing a key was only designed. |
+| [Lists and collected windows](collections.md) | Built from entries and timers, with pages that are written once | A collected value takes under 2 µs at any size, against 97 in a window of 10,000. |
+| [Erasing a key](erasure.md) | A version with the same code, a search of the files ahead of its time, and a forced merge | Search and removal are linear. The store had no byte of the keys once its restore points had turned over. |
 | [Rolling out a new jar](apply.md) | The store keeps the first jar under its fingerprint | An image needs only the newest jar. |
 
 ## Checks and surveys

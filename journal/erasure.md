@@ -51,11 +51,15 @@ The right output of the run with everything splits each key's input at its erasu
 Ten times the cells cost about ten times as much. The counts of the process's CPU time come in steps of 10 ms, and include the collector's.
 
 On a real cluster with a minute's retention, 150 keys were erased just after a worker was killed, and just before a drain. All 3,407 answers around that time were right. After 83 s `erase --list` showed no copy, and no file of the store had the keys' bytes any more.
+Before the erasure, 23 files of a like run's store had them.
 The brokers' open segments and the workers' disks still did.
+
+With a whole cluster on two cores of a saturated machine, erasing 20,000 cells made the slowest answer of that second take 0.5 to 0.9 s in four tries, against 0.1 to 0.2 s around it. With ten times the state and the keys, it took 2.0 s in one try.
+That is far more than the removal's own CPU time, and the difference was not traced.
 
 ## What is left
 
-- The removal of many cells holds up the whole cursor, for about half a second for each million. Holding up only the keys' own bins would need them to leave it.
+- The removal of many cells holds up the whole cursor, for about half a second of CPU time for each million. Holding up only the keys' own bins would need them to leave it.
 - Workers' disks keep dead runs in shared local files for no set time.
 - A restore does not find the erasures of a later job in a savepoint of an earlier one, unless that is the one which the later job was started from.
 - A shared table's rows are not erased, since they belong to no stage.
