@@ -63,6 +63,9 @@ public final class Move {
         ENDED
     }
 
+    /// The phase in which a step that is not yet committed waits, and what for.
+    private record Wait(Phase phase, String what) {}
+
     private final ClusterState cluster;
     private final long planId;
     private final Plan plan;
@@ -329,53 +332,87 @@ public final class Move {
                         : followed.behindMs(),
                 clock.nowMs());
         lacksCapacity &= !isReady || loads.isLosingGround(to);
+        String reason = reasonToGiveUp(bins, to, followed, trouble);
+        if (reason != null) {
+            rollBack(reason);
+            return;
+        }
+        Wait wait = waitForDestination(bins, unfollowed, to, followed, trouble);
+        if (wait == null) {
+            wait = waitForTurn(bins, to, budgetWait, rivals);
+        }
+        if (wait == null) {
+            commit(bins, to);
+        } else {
+            enter(wait.phase(), wait.what());
+        }
+    }
+
+    /// Why the step is to be rolled back, or null. A destination that cannot take the bins is also shunned.
+    private @Nullable String reasonToGiveUp(
+            BinSet bins, Member to, Followed followed, Member.@Nullable Trouble trouble) {
         if (cluster.plan(planId).state() == Plan.State.CANCELLED) {
-            rollBack("the plan was cancelled");
+            return "the plan was cancelled";
         } else if (to.isDoomed() || (!roster.isAlive(to) && to.holdings().isEmpty())) {
-            rollBack(to.worker() + " is gone");
+            return to.worker() + " is gone";
         } else if (roster.isEmptying(to)) {
-            rollBack(to.worker() + " is being emptied");
+            return to.worker() + " is being emptied";
         } else if (trouble != null && Math.min(phaseMs(), clock.nowMs() - trouble.sinceMs()) > TROUBLE_MS) {
             to.shunUntil(clock.nowMs() + SHUN_MS);
-            rollBack(to.worker() + " cannot take the bins: " + trouble.text());
+            return to.worker() + " cannot take the bins: " + trouble.text();
         } else if (isOptional() && destinationLagMs(to) > sourceLagMs()) {
-            rollBack(to.worker() + " is overloaded");
+            return to.worker() + " is overloaded";
         } else if (isOptional() && roster.isDemoted(to)) {
-            rollBack(to.worker() + " is slow");
+            return to.worker() + " is slow";
         } else if ((isOptional() && lacksCapacity && catchUp.hasStalled(clock.nowMs())) || isMisjudged(followed)) {
-            rollBack(to.worker() + " cannot keep up with the bins");
+            return to.worker() + " cannot keep up with the bins";
         } else if (isGivenUp) {
-            detour();
+            return whyDetoured();
         } else if (isHeldUpTooLong(bins)) {
-            rollBack("an earlier move of its bins had not ended in time");
-        } else if (!unfollowed.isEmpty()) {
+            return "an earlier move of its bins had not ended in time";
+        }
+        return null;
+    }
+
+    /// What the destination has yet to do, or null. It is told to follow the bins, or to set them aside, if need be.
+    private @Nullable Wait waitForDestination(
+            BinSet bins, BinSet unfollowed, Member to, Followed followed, Member.@Nullable Trouble trouble) {
+        if (!unfollowed.isEmpty()) {
             lane.follow(unfollowed, to);
-            enter(Phase.COPYING, to.worker() + " to start copying");
+            return new Wait(Phase.COPYING, to.worker() + " to start copying");
         } else if (trouble != null) {
-            enter(Phase.COPYING, to.worker() + ", which reports: " + trouble.text());
+            return new Wait(Phase.COPYING, to.worker() + ", which reports: " + trouble.text());
         } else if (setAsideMs != null || isTooMuchFor(to)) {
             lacksCapacity = true;
             setAsideMs = requireNonNullElse(setAsideMs, clock.nowMs());
-            enter(Phase.COPYING, waitingFor);
-        } else if (!(isReady || isNearEnough(followed)) || wouldSetBack(bins, followed) || !roster.isResponsive(to)) {
+            return new Wait(Phase.COPYING, waitingFor);
+        } else if (!(followed.ready().containsAll(bins) || isNearEnough(followed))
+                || wouldSetBack(bins, followed)
+                || !roster.isResponsive(to)) {
             long missingMb = Math.ceilDiv(followed.missingBytes(), 1 << 20);
-            enter(Phase.COPYING, to.worker() + (missingMb > 0 ? " to copy " + missingMb + " MiB" : " to catch up"));
-        } else if (!mayCommit || isPausedBeforeItsTime()) {
-            enter(Phase.READY, whyNotDue() + ", with its bins copied");
+            return new Wait(
+                    Phase.COPYING, to.worker() + (missingMb > 0 ? " to copy " + missingMb + " MiB" : " to catch up"));
+        }
+        return null;
+    }
+
+    /// What keeps bins that have been copied from being assigned now, or null.
+    private @Nullable Wait waitForTurn(BinSet bins, Member to, @Nullable String budgetWait, List<Move> rivals) {
+        if (!mayCommit || isPausedBeforeItsTime()) {
+            return new Wait(Phase.READY, whyNotDue() + ", with its bins copied");
         } else if (!isTimeToAssign()) {
-            enter(Phase.READY, "its planned time, " + Instant.ofEpochMilli(plan.plannedMs()));
+            return new Wait(Phase.READY, "its planned time, " + Instant.ofEpochMilli(plan.plannedMs()));
         } else if (bins.stream().anyMatch(this::isChangingHands)) {
-            enter(Phase.READY, "an earlier handoff or takeover of its bins");
+            return new Wait(Phase.READY, "an earlier handoff or takeover of its bins");
         } else if (rivals.stream().anyMatch(this::comesAfter)) {
-            enter(Phase.READY, "a move of its bins at an earlier time");
+            return new Wait(Phase.READY, "a move of its bins at an earlier time");
         } else if (budgetWait != null && plan.plannedMs() == Tenure.AT_ONCE) {
             awaitsBudget = true;
-            enter(Phase.READY, budgetWait);
+            return new Wait(Phase.READY, budgetWait);
         } else if (loads.isLosingGround(to) && plan.plannedMs() == Tenure.AT_ONCE) {
-            enter(Phase.COPYING, to.worker() + " to catch up");
-        } else {
-            commit(bins, to);
+            return new Wait(Phase.COPYING, to.worker() + " to catch up");
         }
+        return null;
     }
 
     /// The autopilot chooses standbys by figures that are some seconds old, and chooses again if one gets no nearer.
@@ -491,7 +528,11 @@ public final class Move {
     }
 
     void detour() {
-        rollBack(step.to().worker() + " has no capacity for the bins");
+        rollBack(whyDetoured());
+    }
+
+    private String whyDetoured() {
+        return step.to().worker() + " has no capacity for the bins";
     }
 
     boolean isSetAside() {
