@@ -4,13 +4,11 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import dev.tidewater.api.guard.InputId;
-import dev.tidewater.core.bridge.FerryFence;
 import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.ledger.LedgerRecord.Assign;
 import dev.tidewater.core.ledger.LedgerRecord.Evicted;
 import dev.tidewater.core.ledger.LedgerRecord.Fenced;
 import dev.tidewater.core.ledger.LedgerRecord.Follow;
-import dev.tidewater.core.ledger.LedgerRecord.Part;
 import dev.tidewater.core.ledger.LedgerRecord.Published;
 import dev.tidewater.core.ledger.LedgerRecord.Released;
 import dev.tidewater.core.ledger.LedgerRecord.Scanned;
@@ -18,7 +16,6 @@ import dev.tidewater.core.ledger.LedgerRecord.Summary;
 import dev.tidewater.core.ledger.LedgerRecord.Term;
 import dev.tidewater.core.ledger.LedgerRecord.Unfollow;
 import dev.tidewater.core.log.Offsets;
-import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
@@ -35,7 +32,6 @@ import dev.tidewater.core.savepoint.SaveOrder;
 import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.Retained;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,15 +39,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.BiConsumer;
-import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /// What a prefix of a lane's ledger adds up to. Every reader applies the same rules, so all agree on who owns what.
+///
+/// The rules are in its parts. [OwnershipPart] and [OutputPart] are all that moves and takeovers need, and each of the
+/// others serves one feature. This class hands each record to the parts that it concerns, and stores them as one.
 public final class LaneLedger {
     /// Whether a record counted, and for which bins.
     public record Verdict(boolean valid, BinSet bins) {
@@ -60,6 +53,14 @@ public final class LaneLedger {
 
         static Verdict of(BinSet bins) {
             return new Verdict(!bins.isEmpty(), bins);
+        }
+
+        static Verdict notedIf(boolean counts, Runnable change) {
+            if (!counts) {
+                return Verdict.IGNORED;
+            }
+            change.run();
+            return Verdict.NOTED;
         }
     }
 
@@ -129,98 +130,60 @@ public final class LaneLedger {
         }
     }
 
-    private final JobSpec spec;
     private final Widening widening;
     private final LaneId lane;
-    private final Splice splice;
-    private final @Nullable Resizing resizing;
     private final int knownWiring;
-    private final Checkpoint origin;
-    private final Statuses statuses;
-    /// Each bin's latest released or scanned cut.
-    private final Cuts cuts;
-
-    private final CutOrigins origins;
-    private final ExchangeCuts exchangeCuts;
-    private final OpenSenders openSenders = new OpenSenders();
-    private final Hedges hedges = new Hedges();
-    private final Cut firstCut;
-    private final Rewinds firstRewinds;
-
-    /// Where the output of head tenures ends that have ceased to send, and have yet to end.
-    private final Map<Integer, Cut> ceased = new TreeMap<>();
-    /// See [LedgerRecord.Stopped]. A writer is kept here until it is fenced.
-    private final Set<Long> stopped = new TreeSet<>();
-
-    private final Marks marks;
-    /// Null unless the lane is too large for marks; see [#counts].
-    private final @Nullable Marks looseCounts;
-
+    private final OwnershipPart ownership;
+    private final OutputPart output;
     private final Transfers transfers;
-    private final Rejections rejections = new Rejections();
-    private final StuckInputs stuck = new StuckInputs();
-    private final Set<Long> evicted = new TreeSet<>();
-    private final Set<Long> unfenced = new TreeSet<>();
-    private final Map<Long, Long> published = new TreeMap<>();
-    /// The bins whose head was fenced, and whose next tenure has yet to say what it found in the sinks.
-    private BinSet unscanned = BinSet.EMPTY;
-
-    private List<Long> fenceOffsets;
-    private @Nullable List<Long> waivedBefore;
-    private @Nullable Saving saving;
-    private @Nullable Takeover takeover;
+    private final LossPart losses;
+    private final SavepointPart savepoint;
+    private final RejectionPart rejecting;
+    private final ResizePart resize;
+    private final BridgePart bridge;
     private int format;
-    private Progress bridged = Progress.NONE;
-    private Rewinds rewinds;
-    private Searches searches = Searches.NONE;
-    private long term;
     private int wiring;
-    private boolean hasDrifted;
-    private int generation;
 
     /// The state before any record.
     public LaneLedger(Layout layout, LaneId lane) {
         Stage stage = layout.stage(lane.stage());
-        spec = layout.spec();
+        JobSpec spec = layout.spec();
         widening = new Widening(stage);
         knownWiring = layout.revision();
         this.lane = lane;
-        splice = new Splice(layout, lane);
-        resizing = layout.resizingOf(stage);
+        Resizing resizing = layout.resizingOf(stage);
+        resize = new ResizePart(new Splice(layout, lane), resizing);
         format = Math.max(spec.format(), resizing != null ? resizing.format() : stage.isAdded() ? Formats.FIFTH : 0);
-        fenceOffsets = stage.sinks(lane.index()).stream().map(spec::startOffset).toList();
+        List<Long> sinkStarts =
+                stage.sinks(lane.index()).stream().map(spec::startOffset).toList();
         Predecessor predecessor = resizing == null ? null : resizing.predecessor();
-        firstRewinds = predecessor == null ? Rewinds.NONE : predecessor.rewindsOf(stage, lane.index(), fenceOffsets);
-        rewinds = firstRewinds;
+        losses = new LossPart(
+                predecessor == null ? Rewinds.NONE : predecessor.rewindsOf(stage, lane.index(), sinkStarts));
         Checkpoint first = new Checkpoint(
                 CheckpointId.firstOf(spec, stage),
                 spec.startOffset(stage.partition(lane.index())),
                 stage.kind() == Stage.Kind.BRIDGE
                         ? 0
                         : spec.startMs(layout.graph().rootOfStage(stage.index())),
-                fenceOffsets,
+                sinkStarts,
                 stage.kind() == Stage.Kind.BRIDGE || stage.isAdded()
                         ? List.of()
                         : spec.beginning().comingVersions());
         LanePlace place = resizing == null ? null : resizing.placeFor(lane);
-        origin = place == null ? first : first.goingOnAt(place);
-        statuses = new Statuses(stage.binsPerLane(), new BinStatus(0, origin, origin));
-        int series = stage.series().count();
-        firstCut = new Cut(0, Collections.nCopies(series, 0L), Collections.nCopies(series, 0));
-        cuts = new Cuts(statuses.size(), firstCut);
-        origins = new CutOrigins(statuses.size());
-        exchangeCuts = new ExchangeCuts(stage.channels());
-        marks = new Marks(statuses.size(), stage.series());
-        looseCounts = Marks.fit(stage) ? null : new Marks(statuses.size(), stage.series());
-        transfers = new Transfers(statuses.size());
+        ownership = new OwnershipPart(stage.binsPerLane(), place == null ? first : first.goingOnAt(place));
+        output = new OutputPart(ownership, stage, sinkStarts);
+        transfers = new Transfers(stage.binsPerLane());
+        savepoint = new SavepointPart(ownership, losses);
+        rejecting = new RejectionPart(ownership, output.openSenders(), savepoint::onRejected);
+        bridge = new BridgePart(spec, losses);
     }
 
     /// The lane as it was before its first record, if it had no seed.
     public Footing firstFooting() {
-        List<Footing.Start> starts = List.of(new Footing.Start(all(), origin, origin));
+        List<Footing.Start> starts = List.of(new Footing.Start(all(), origin(), origin()));
         Takeover agreed = takeover();
         Progress copied = agreed == null ? Progress.NONE : agreed.progressOf(lane);
-        return new Footing(0, starts, List.of(), firstRewinds, copied, new Rejections().store());
+        return new Footing(0, starts, List.of(), losses.firstRewinds(), copied, new Rejections().store());
     }
 
     /// Takes in the next record.
@@ -237,571 +200,174 @@ public final class LaneLedger {
 
     private Verdict judge(LedgerRecord record) {
         return switch (record) {
-            case Term(long claimed, int revision) -> {
-                rewire(revision);
-                if (claimed > term) {
-                    forgetLooseCounts();
-                }
-                term = Math.max(term, claimed);
-                yield term == claimed ? Verdict.NOTED : Verdict.IGNORED;
-            }
+            case Term(long claimed, int revision) -> onTerm(claimed, revision);
             case LedgerRecord.FormatRaised(int raised) -> {
                 format = Math.max(format, raised);
                 yield Verdict.NOTED;
             }
-            case Follow(long by, BinSet which, Writer writer) ->
-                by == term && !isEvicted(writer.id())
-                        ? Verdict.of(statuses.update(which, status -> status.followedBy(writer.id())))
-                        : Verdict.IGNORED;
-            case Unfollow(long by, BinSet which, long writer) ->
-                by == term
-                        ? Verdict.of(statuses.update(
-                                which, status -> status.hasTenure(writer) ? null : status.unpinned(writer)))
-                        : Verdict.IGNORED;
-            case LedgerRecord.Repinned(long writer, BinSet which, CheckpointId to) -> {
-                statuses.update(which, status -> status.repinned(writer, to));
-                yield Verdict.NOTED;
-            }
-            case Assign assign -> onAssign(assign);
+            case Summary _ -> Verdict.NOTED;
+
+            case Follow(long by, BinSet which, Writer writer) -> ownership.onFollow(by, which, writer);
+            case Unfollow(long by, BinSet which, long writer) -> ownership.onUnfollow(by, which, writer);
+            case LedgerRecord.Repinned(long writer, BinSet which, CheckpointId to) ->
+                ownership.onRepinned(writer, which, to);
+            case LedgerRecord.Recalled(long by, BinSet which, Checkpoint older) ->
+                ownership.onRecalled(by, which, older);
+            case Assign assign -> ownership.onAssign(assign);
+            case Evicted eviction -> ownership.onEvicted(eviction);
             case Released released -> onReleased(released);
             case Scanned scanned -> onScanned(scanned);
-            case LedgerRecord.Delivered delivered -> onDelivered(delivered);
-            case LedgerRecord.Witnessed witnessed -> onWitnessed(witnessed);
-            case LedgerRecord.Ceased ceasing -> onCeased(ceasing);
-            case LedgerRecord.Stopped(long writer) -> onStopped(writer);
-            case LedgerRecord.Marked marked -> onMarked(marked);
-            case LedgerRecord.Still still -> onStill(still);
-            case LedgerRecord.Searched(int rollback, Offsets stretch) ->
-                notedIf(rollback == rewinds.rollbackNumber(), () -> searches = searches.plus(stretch));
-            case LedgerRecord.Drifted _ -> notedIf(true, () -> hasDrifted = true);
-            case LedgerRecord.Hedged hedged -> onHedged(hedged);
-            case Evicted eviction -> onEvicted(eviction);
             case Fenced fenced -> onFenced(fenced);
             case Published publication -> onPublished(publication);
-            case LedgerRecord.Recalled(long by, BinSet which, Checkpoint older) -> {
-                if (by != term) {
-                    yield Verdict.IGNORED;
-                }
-                statuses.update(which, status -> status.gainsByRecalling(older) ? status.recalling(older) : null);
-                yield Verdict.NOTED;
-            }
-            case LedgerRecord.Bridged(Progress progress, int rollback) -> {
-                boolean isFencedOff = FerryFence.isDue(spec, format)
-                        && !progress.fenced()
-                        && !progress.offsets().isEmpty();
-                if (rollback != rewinds.rollbackNumber() || isFencedOff) {
-                    yield Verdict.IGNORED;
-                }
-                bridged = bridged.plus(progress);
-                yield Verdict.NOTED;
-            }
-            case LedgerRecord.Rejected(int by, Rejection rejection) -> onRejected(by, rejection);
-            case LedgerRecord.Resumed resumed -> resumed.term() == term ? onResumed(resumed) : Verdict.IGNORED;
-            case LedgerRecord.Hung(HungCall call) ->
-                notedIf(call.input() == null || !rejections.keeps(call.input()), () -> stuck.onHung(call));
-            case LedgerRecord.Retry(long by, InputId input, long limitMs) ->
-                notedIf(by == term, () -> stuck.onRetry(input, limitMs));
-            case LedgerRecord.Skip(long by, InputId input, boolean force) ->
-                notedIf(by == term, () -> stuck.onSkip(input, force));
-            case LedgerRecord.Failing(int by, InputId input, HungCall call) ->
-                notedIf(decides(by, call.bin()), () -> stuck.onFailing(input, call));
-            case LedgerRecord.Examined(int by, InputId input, StuckInput.Phase found) -> {
-                StuckInput known = stuck.get(input);
-                yield known == null
-                        ? Verdict.IGNORED
-                        : notedIf(decides(by, known.bin()), () -> stuck.onExamined(known, found));
-            }
-            case LedgerRecord.SaveOrdered(long by, SaveOrder order) -> notedIf(by == term, () -> order(order));
+
+            case LedgerRecord.Delivered delivered -> output.onDelivered(delivered);
+            case LedgerRecord.Witnessed witnessed -> output.onWitnessed(witnessed);
+            case LedgerRecord.Ceased ceasing -> output.onCeased(ceasing);
+            case LedgerRecord.Stopped(long writer) -> output.onStopped(writer);
+            case LedgerRecord.Marked marked -> output.onMarked(marked);
+            case LedgerRecord.Still still -> output.onStill(still);
+
+            case LedgerRecord.Rejected(int by, Rejection rejection) -> rejecting.onRejected(by, rejection);
+            case LedgerRecord.Hedged hedged -> rejecting.onHedged(hedged);
+            case LedgerRecord.Drifted _ -> rejecting.onDrifted();
+            case LedgerRecord.Hung(HungCall call) -> rejecting.onHung(call);
+            case LedgerRecord.Retry(long by, InputId input, long limitMs) -> rejecting.onRetry(by, input, limitMs);
+            case LedgerRecord.Skip(long by, InputId input, boolean force) -> rejecting.onSkip(by, input, force);
+            case LedgerRecord.Failing(int by, InputId input, HungCall call) -> rejecting.onFailing(by, input, call);
+            case LedgerRecord.Examined(int by, InputId input, StuckInput.Phase found) ->
+                rejecting.onExamined(by, input, found);
+
+            case LedgerRecord.SaveOrdered(long by, SaveOrder order) -> savepoint.onOrdered(by, order);
+            case LedgerRecord.Saved saved -> savepoint.onSaved(saved);
+            case LedgerRecord.Exported(long order, Share share) -> savepoint.onExported(order, share);
+            case LedgerRecord.Unsaved unsaved -> savepoint.onUnsaved(unsaved);
+
+            case LedgerRecord.Resumed resumed -> resumed.term() == term() ? onResumed(resumed) : Verdict.IGNORED;
+            case LedgerRecord.Searched(int rollback, Offsets stretch) -> losses.onSearched(rollback, stretch);
+            case LedgerRecord.Bridged(Progress progress, int rollback) -> bridge.onBridged(progress, rollback, format);
             case LedgerRecord.TookOver(long by, Takeover agreed) ->
-                notedIf(by == term && awaitsTakeover(), () -> takeOver(agreed));
-            case LedgerRecord.Saved saved -> onSaved(saved);
-            case LedgerRecord.Exported(long order, Share share) -> changeSaving(order, now -> now.exported(share));
-            case LedgerRecord.Unsaved unsaved ->
-                changeSaving(unsaved.order(), now -> now.isHinderedBy(unsaved) ? now.failed(unsaved) : now);
-            case Summary _ -> Verdict.NOTED;
+                Verdict.notedIf(by == term() && awaitsTakeover(), () -> takeOver(agreed));
         };
     }
 
-    /// Nothing takes a lane past the stop of its rollback.
-    private void order(@Nullable SaveOrder asked) {
-        Rollback.Stop stop = rewinds.stop();
-        SaveOrder order =
-                stop == null || (asked != null && stop.allows(asked.stops(), asked.timeMs())) ? asked : stop.pause();
-        saving = order == null ? null : Saving.begin(order, all(), saving);
+    private Verdict onTerm(long claimed, int revision) {
+        rewire(revision);
+        if (claimed > term()) {
+            output.forgetLooseCounts();
+        }
+        return ownership.onTerm(claimed);
     }
 
-    private void takeOver(Takeover agreed) {
-        takeover = agreed;
-        splice.heed(agreed);
-        bridged = agreed.progressOf(lane);
-        saving = null;
-    }
-
-    /// Whether the job has been resized, and the lane has yet to be told that it has the output.
-    public boolean awaitsTakeover() {
-        return takeover == null && resizing != null;
-    }
-
-    /// Null unless the ledger or the job's record has it.
-    public @Nullable Takeover takeover() {
-        return takeover == null && resizing != null ? resizing.takeover() : takeover;
-    }
-
-    public Splice splice() {
-        return splice;
-    }
-
-    /// The other lane in whose partition a replay of this one may begin, if there is one.
-    public Optional<LaneId> borrowedLane() {
-        return Optional.of(splice.former()).filter(former -> !former.equals(lane) && mayReplayFormerLayout());
-    }
-
-    /// Whether a replay may begin before the lane took over from a former layout.
-    public boolean mayReplayFormerLayout() {
-        return resizing != null
-                && groups().stream()
-                        .map(group -> group.status().previous())
-                        .anyMatch(start -> splice.isBefore(start.offset()) || splice.isSilentAt(start.timeMs()));
-    }
-
-    /// A savepoint counts output by channel, so one that is under way has to begin again.
     private void rewire(int revision) {
         if (revision > knownWiring) {
             throw new OutgrownException();
         }
-        if (revision > wiring && saving != null && !saving.order().stops()) {
-            saving = saving.failed(
-                    new LedgerRecord.Unsaved(saving.order().id(), BinSet.EMPTY, OutgrownException.REASON, true));
+        if (revision > wiring) {
+            savepoint.onRewired();
+            wiring = revision;
         }
-        wiring = Math.max(wiring, revision);
-    }
-
-    private Verdict onAssign(Assign assign) {
-        Tenure tenure = assign.tenure();
-        if (assign.term() != term
-                || tenure.generation() <= generation
-                || isEvicted(tenure.writer().id())) {
-            return Verdict.IGNORED;
-        }
-        generation = tenure.generation();
-        return Verdict.of(statuses.update(assign.bins(), status -> status.assigned(tenure)));
     }
 
     private Verdict onReleased(Released released) {
-        BinSet started = released.bins().minus(unscanned);
-        if (released.sinksOnly()) {
-            noteOpenSender(released.generation(), started);
-        }
-        BinSet ended = statuses.update(started, status -> {
-            Tenure head = supersededHead(status, released.generation());
-            if (head == null) {
-                return null;
-            }
-
-            // The old owner has all that a standby needs, so it is for the leader to drop it.
-            BinStatus next = status.ended(head::equals);
-            return format >= Formats.THIRD
-                    ? next
-                    : next.unpinnedUnlessTenured(head.writer().id());
-        });
-
-        setCuts(
-                released.bins(),
-                released.cuts(),
-                ended,
-                (bin, cut) -> cuts.setReleased(
-                        bin,
-                        released.sinksOnly()
-                                ? exchangeCuts.afterOpenRelease(
-                                        lastCut(bin), cut, channel -> marks.records(bin, channel))
-                                : cut));
-        ended.stream().forEach(bin -> origins.onReleased(bin, cutMs(bin) == released.agreedMs()));
+        output.beforeRelease(released);
+        BinSet ended = ownership.onReleased(released, format);
+        output.onReleased(released, ended);
         return Verdict.of(ended);
     }
 
-    /// The head tenure, if it is of this generation and may release.
-    private @Nullable Tenure supersededHead(BinStatus status, int wanted) {
-        Tenure head = liveHead(status, wanted);
-        return head == null || head.generation() == status.newestGeneration() ? null : head;
-    }
-
-    private void noteOpenSender(int releasedIn, BinSet named) {
-        BinSet ending = BinSet.of(named.stream().filter(bin -> supersededHead(statuses.get(bin), releasedIn) != null));
-        if (!ending.isEmpty()) {
-            Tenure head = statuses.get(ending.firstFrom(0)).tenures().getFirst();
-            openSenders.add(head.writer().id(), releasedIn, ending);
-        }
-    }
-
     private Verdict onScanned(Scanned scanned) {
-        BinSet started = BinSet.of(scanned.bins().stream()
-                .filter(bin -> unscanned.contains(bin) && liveHead(statuses.get(bin), scanned.generation()) != null));
-        setCuts(
-                scanned.bins(),
-                scanned.cuts(),
-                started,
-                (bin, cut) -> cuts.set(bin, scanned.sinksOnly() ? exchangeCuts.raised(cut, lastCut(bin)) : cut));
-        if (scanned.sinksOnly()) {
-            openSenders.awaitWitnesses(started);
-        } else {
-            var _ = openSenders.onWitnessed(started);
-        }
-        for (int bin : started.toArray()) {
-            boolean isFromStart = statuses.get(bin).current().id().equals(origin.id());
-            origins.onScanned(bin, scanned.exact() || (isFromStart && origins.isExact(bin)));
-        }
-        unscanned = unscanned.minus(started);
+        BinSet started = ownership.onScanned(scanned);
+        output.onScanned(scanned, started);
         return Verdict.of(started);
     }
 
-    private Verdict onDelivered(LedgerRecord.Delivered delivered) {
-        BinSet closed = openSenders.onDelivered(delivered.generation(), delivered.bins());
-        forEachCut(
-                delivered.bins(),
-                delivered.cuts(),
-                closed,
-                (bin, cut) -> cuts.set(bin, exchangeCuts.raised(lastCut(bin), cut)));
-        return Verdict.of(closed);
-    }
-
-    private Verdict onWitnessed(LedgerRecord.Witnessed witnessed) {
-        BinSet settled = openSenders.onWitnessed(
-                BinSet.of(witnessed.bins().stream().filter(bin -> decides(witnessed.generation(), bin))));
-        forEachCut(witnessed.bins(), witnessed.cuts(), settled, (bin, found) -> {
-            Cut cut = lastCut(bin);
-            cuts.set(bin, cut.withOutput(cut.ordinals(), cut.digests(), found.witnesses()));
-        });
-        return Verdict.of(settled);
-    }
-
-    private Verdict onCeased(LedgerRecord.Ceased ceasing) {
-        int[] numbers = ceasing.bins().toArray();
-        for (int i = 0; i < numbers.length; i++) {
-            if (hasBegun(numbers[i], ceasing.generation())) {
-                ceased.put(numbers[i], ceasing.cuts().get(i));
-            }
-        }
-        return Verdict.NOTED;
-    }
-
-    private Verdict onStopped(long writer) {
-        if (statuses.where(status -> status.hasTenure(writer) || status.pins().containsKey(writer))
-                .isEmpty()) {
-            return Verdict.IGNORED;
-        }
-        stopped.add(writer);
-        return Verdict.NOTED;
-    }
-
-    private Verdict onMarked(LedgerRecord.Marked marked) {
-        BinSet valid = ownedAmong(marked.mark().bins(), marked.writer(), marked.generation());
-        counts().add(marked.mark(), valid);
-        if (looseCounts == null) {
-            valid.stream().forEach(origins::onMarked);
-        }
-        return valid.isEmpty() ? Verdict.IGNORED : Verdict.NOTED;
-    }
-
-    private Verdict onStill(LedgerRecord.Still still) {
-        BinSet valid = ownedAmong(still.bins(), still.writer(), still.generation());
-        valid.stream().forEach(bin -> cuts.set(bin, lastCut(bin).scannedFrom(still.sinkOffsets())));
-        return valid.isEmpty() ? Verdict.IGNORED : Verdict.NOTED;
-    }
-
-    /// Those that a writer with rights heads, in a generation up to the one given.
-    private BinSet ownedAmong(BinSet bins, long writer, int highest) {
-        if (isEvicted(writer)) {
-            return BinSet.EMPTY;
-        }
-        return BinSet.of(bins.stream().filter(bin -> {
-            Tenure head = statuses.get(bin).head();
-            return head != null && head.writer().id() == writer && head.generation() <= highest;
-        }));
-    }
-
-    private void setCuts(BinSet named, List<Cut> theirCuts, BinSet valid, BiConsumer<Integer, Cut> setter) {
-        forEachCut(named, theirCuts, valid, setter.andThen((bin, _) -> ceased.remove(bin)));
-    }
-
-    private static void forEachCut(BinSet named, List<Cut> theirCuts, BinSet valid, BiConsumer<Integer, Cut> action) {
-        int[] numbers = named.toArray();
-        for (int i = 0; i < numbers.length; i++) {
-            if (valid.contains(numbers[i])) {
-                action.accept(numbers[i], theirCuts.get(i));
-            }
-        }
-    }
-
-    private Verdict onEvicted(Evicted eviction) {
-        long writer = eviction.writer();
-        if ((eviction.term() != term && eviction.term() != LedgerRecord.NO_TERM) || !evicted.add(writer)) {
-            return Verdict.IGNORED;
-        }
-        unfenced.add(writer);
-        published.remove(writer);
-        return new Verdict(
-                true,
-                statuses.update(
-                        statuses.where(status -> status.pins().containsKey(writer)),
-                        status -> status.unpinned(writer)));
-    }
-
     private Verdict onFenced(Fenced fenced) {
-        long writer = fenced.writer();
-        if (!(fenced.sinksOnly() ? unfenced.contains(writer) : unfenced.remove(writer))) {
+        if (!ownership.awaitsFence(fenced.writer())) {
             return Verdict.IGNORED;
         }
-        List<Long> before = fenceOffsets;
-        fenceOffsets = IntStream.range(0, before.size())
-                .mapToObj(sink -> Math.max(before.get(sink), fenced.offsets().get(sink)))
-                .toList();
-        BinSet headed = statuses.where(status -> status.isHeadedBy(writer));
-        boolean hasStopped = stopped.remove(writer);
-        for (int bin : headed.toArray()) {
-            Cut last = Objects.requireNonNullElse(ceased.get(bin), lastCut(bin));
-            if (ceased.remove(bin) != null || (hasStopped && hasCut(bin))) {
-                Cut known = format >= OpenSenders.FORMAT ? exchangeCuts.raised(last, lastCut(bin)) : last;
-                cuts.set(bin, known.ceasedBefore(fenceOffsets));
-            }
-        }
-        List<Long> markersFrom = fenced.markersFrom();
-        if (markersFrom != null) {
-            all().stream().forEach(bin -> passMarkers(bin, markersFrom, fenced.offsets()));
-        }
-        unscanned = unscanned.union(headed);
-        Predicate<Tenure> its = tenure -> tenure.writer().id() == writer;
-        BinSet ended = statuses.update(statuses.where(status -> status.hasTenure(writer)), status -> status.ended(its));
-        if (fenced.sinksOnly()) {
-            openSenders.add(writer, OpenSenders.FENCED, headed);
-            return new Verdict(true, ended);
-        }
-        return new Verdict(true, ended.union(openSenders.onFenced(writer)));
-    }
-
-    /// Markers expire like output, and a scan could then not tell them from it. So none is to begin among them.
-    private void passMarkers(int bin, List<Long> firsts, List<Long> lasts) {
-        Mark.Place place = marks.place(bin);
-        Cut known = lastCut(bin).scannedFrom(statuses.get(bin).current().sinkOffsets());
-        List<Long> starts = (place == null ? known : known.scannedFrom(place.sinkOffsets())).sinkOffsets();
-        cuts.set(
-                bin,
-                lastCut(bin)
-                        .scannedFrom(IntStream.range(0, starts.size())
-                                .mapToObj(sink -> starts.get(sink) >= firsts.get(sink) ? lasts.get(sink) + 1 : 0)
-                                .toList()));
+        BinSet closed = output.onFenced(fenced, format);
+        return new Verdict(true, ownership.onFenced(fenced).union(closed));
     }
 
     private Verdict onPublished(Published publication) {
-        Checkpoint checkpoint = publication.checkpoint();
-        CheckpointId id = checkpoint.id();
-        if (!settle(id)) {
+        if (!ownership.settle(publication.checkpoint().id())) {
             return Verdict.IGNORED;
         }
-        BinSet valid = BinSet.EMPTY;
-        for (Part part : publication.parts()) {
-            BinSet started = part.bins().minus(unscanned);
-            valid = valid.union(statuses.update(started, status -> {
-                boolean counts = liveHead(status, part.generation()) != null
-                        && checkpoint.offset() >= status.current().offset()
-                        && status.keeps(part.base());
-                return counts ? status.published(checkpoint, part.base()) : null;
-            }));
-        }
-        rejections.prune(bin -> statuses.get(bin).previous().timeMs());
-        stuck.prune(bin -> statuses.get(bin).previous().timeMs());
-        hedges.prune(bin -> statuses.get(bin).previous().timeMs());
+        BinSet valid = ownership.onPublished(publication);
+        rejecting.prune();
         return Verdict.of(valid);
     }
 
-    /// Notes that neither this checkpoint nor an earlier one of its writer can count later. Returns whether it can now.
-    private boolean settle(CheckpointId id) {
-        if (isEvicted(id.writer()) || id.sequence() <= published.getOrDefault(id.writer(), 0L)) {
-            return false;
-        }
-        published.put(id.writer(), id.sequence());
-        return true;
-    }
-
-    private Verdict onSaved(LedgerRecord.Saved saved) {
-        boolean hasFiles = saved.checkpoint().sequence() > 0;
-        if (hasFiles && !settle(saved.checkpoint())) {
-            return Verdict.IGNORED;
-        }
-        BinSet valid = BinSet.of(saved.parts().stream()
-                .flatMapToInt(part -> part.bins().stream()
-                        .filter(bin -> decides(part.generation(), bin)
-                                && (!hasFiles || status(bin).keeps(part.base())))));
-        return changeSaving(saved.order(), now -> now.saved(saved.checkpoint(), valid, saved.place(), saved.sent()));
-    }
-
-    private Verdict changeSaving(long order, UnaryOperator<Saving> change) {
-        if (saving == null || saving.order().id() != order) {
-            return Verdict.IGNORED;
-        }
-        saving = change.apply(saving);
-        return Verdict.NOTED;
-    }
-
-    /// Null unless a savepoint is being taken, or the job has stopped at one.
-    public @Nullable Saving saving() {
-        return saving;
-    }
-
-    private Verdict onRejected(int by, Rejection rejection) {
-        boolean isOpen =
-                !hedges.countOn(rejection.bin(), rejection.input().timeMs(), rejection.offset() != Rejection.NO_OFFSET);
-        return notedIf(
-                isOpen && decides(by, rejection.bin()) && openSenders.areSettled(rejection.bin()),
-                () -> reject(rejection));
-    }
-
-    /// An eviction and an acceptance both take a writer's pins away.
-    private Verdict onHedged(LedgerRecord.Hedged hedged) {
-        boolean isInformed = hedged.rejections() == rejections.total();
-        return notedIf(
-                isInformed
-                        && !hasDrifted
-                        && hedged.bins().stream()
-                                .allMatch(bin -> status(bin).pins().containsKey(hedged.writer())),
-                () -> hedges.add(new Hedges.Group(hedged.bins(), hedged.beforeMs(), hedged.eventsBeforeMs())));
-    }
-
-    private void reject(Rejection rejection) {
-        rejections.add(rejection);
-        stuck.onRejected(rejection);
-        saving = saving == null ? null : saving.rejected(rejection);
-    }
-
-    /// Whether the tenure of this generation may decide on a bin's inputs.
-    private boolean decides(int by, int bin) {
-        return hasCut(bin) && liveHead(statuses.get(bin), by) != null;
-    }
-
-    private static Verdict notedIf(boolean counts, Runnable change) {
-        if (!counts) {
-            return Verdict.IGNORED;
-        }
-        change.run();
-        return Verdict.NOTED;
-    }
-
-    /// The next owners find their starts in the sinks. No cut or mark holds once one of the lane's logs has gone back.
+    /// The next owners find their starts in the sinks.
     private Verdict onResumed(LedgerRecord.Resumed resumed) {
-        Footing footing = resumed.footing();
-        generation = Math.max(generation, footing.generation());
-        footing.starts()
-                .forEach(start -> statuses.set(
-                        new Group(start.bins(), new BinStatus(generation, start.current(), start.previous()))));
-        unscanned = all();
-        openSenders.load(null);
-        hedges.load(null);
-        List<Long> unexpiredFrom = resumed.unexpiredFrom();
-        if (unexpiredFrom == null) {
-            forgetOutput(all());
-        } else {
-            all().stream().forEach(bin -> cuts.set(bin, lastCut(bin).scannedFrom(unexpiredFrom)));
-            resumed.losses().stream()
-                    .flatMap(lost -> Stream.ofNullable(lost.diverged()))
-                    .forEach(this::forgetOutput);
-        }
-        stopped.clear();
-        evicted.addAll(footing.writers());
-        if (origin.id().equals(CheckpointId.ORIGIN)
-                && footing.checkpoints().anyMatch(each -> each.id().writer() == CheckpointId.SEED_WRITER)) {
-            published.putIfAbsent(CheckpointId.SEED_WRITER, 0L); // Later footings name it among their writers.
-        }
-        fenceOffsets = resumed.fenceOffsets();
-        rewinds = footing.rewinds();
-        searches = Searches.NONE;
-        bridged = footing.bridged();
-        rejections.load(footing.rejections());
-        resumed.losses().stream()
-                .flatMap(lost -> Stream.ofNullable(lost.diverged()))
-                .forEach(bins -> stuck.forcedIn(bins).forEach(forced -> reject(forced.withoutKeyId())));
         format = Math.max(format, resumed.format());
-        boolean waives = format >= Formats.FOURTH && !resumed.losses().stream().allMatch(Sighting::hasGoneBack);
-        waivedBefore = waives ? fenceOffsets : null;
-        // An acceptance ends any resize, also one that the cluster's ledger has lost.
-        if (rewinds.stop() != null
-                || (format >= Formats.SIXTH && saving != null && saving.order().pauses())) {
-            saving = null;
-            order(null);
-        } else if (saving != null) {
-            saving = saving.failed(
-                    new LedgerRecord.Unsaved(saving.order().id(), BinSet.EMPTY, "a loss has been accepted", true));
-        }
+        ownership.onResumed(resumed.footing());
+        output.onResumed(resumed);
+        losses.onResumed(resumed, format);
+        bridge.restartAt(resumed.footing().bridged());
+        rejecting.onResumed(resumed);
+        savepoint.onResumed(format);
         return Verdict.of(all());
     }
 
-    private void forgetOutput(BinSet bins) {
-        for (int bin : bins.toArray()) {
-            cuts.set(bin, firstCut);
-            marks.forget(bin);
-        }
-        forgetLooseCounts();
+    private void takeOver(Takeover agreed) {
+        resize.onTookOver(agreed);
+        bridge.restartAt(agreed.progressOf(lane));
+        savepoint.onTookOver();
     }
 
-    /// Whether an operator has accepted that a scan does without a sink's record. Retention goes on removing records
-    /// during an acceptance, so that covers all which had been sent by then.
-    public boolean mayHaveExpired(int sink, long offset) {
-        return waivedBefore != null && offset < waivedBefore.get(sink);
+    /// The newest of the [dev.tidewater.core.model.Formats] that may be written.
+    public int format() {
+        return format;
     }
 
-    /// The head tenure, if it is of this generation and its writer still has rights.
-    private @Nullable Tenure liveHead(BinStatus status, int wanted) {
-        Tenure head = status.head();
-        return head != null
-                        && head.generation() == wanted
-                        && !isEvicted(head.writer().id())
-                ? head
-                : null;
+    public long term() {
+        return ownership.term();
+    }
+
+    /// The highest generation that has been assigned in the lane.
+    public int generation() {
+        return ownership.generation();
     }
 
     public BinSet all() {
-        return BinSet.range(0, statuses.size());
+        return ownership.all();
     }
 
     public BinStatus status(int bin) {
-        return statuses.get(bin);
+        return ownership.status(bin);
+    }
+
+    /// The bins, grouped by status.
+    public List<Group> groups() {
+        return ownership.groups();
+    }
+
+    public Checkpoint origin() {
+        return ownership.origin();
+    }
+
+    public boolean isEvicted(long writer) {
+        return ownership.isEvicted(writer);
+    }
+
+    public Set<Long> evicted() {
+        return ownership.evicted();
+    }
+
+    /// The evicted writers that have yet to be fenced, if only on the exchanges.
+    public List<Long> unfenced() {
+        return ownership.unfenced();
     }
 
     /// Whether the bin's head tenure has a [#cut].
     public boolean hasCut(int bin) {
-        return !unscanned.contains(bin);
-    }
-
-    /// The bins whose output may go on beyond what the ledger says of it. There are none after a clean stop.
-    public BinSet withOpenOutput() {
-        return BinSet.of(all().stream().filter(this::hasOpenOutput));
-    }
-
-    private boolean hasOpenOutput(int bin) {
-        if (!hasCut(bin)) {
-            return !lastCut(bin).ceased();
-        }
-        Tenure head = statuses.get(bin).head();
-        return head != null
-                && !ceased.containsKey(bin)
-                && !stopped.contains(head.writer().id());
-    }
-
-    /// The bins that a writer has to scan now, or once an owner that was evicted while sending has been fenced.
-    public BinSet toBeScannedBy(long writer) {
-        BinSet inherited = statuses.where(status -> {
-            Tenure head = status.head();
-            return head != null
-                    && status.hasTenure(writer)
-                    && isEvicted(head.writer().id())
-                    && !stopped.contains(head.writer().id());
-        });
-        BinSet headed = statuses.where(status -> status.isHeadedBy(writer));
-        return inherited.union(BinSet.of(headed.stream().filter(unscanned::contains)));
+        return ownership.hasCut(bin);
     }
 
     /// Whether the bin's tenure of this generation has begun, and has not ended.
     public boolean hasBegun(int bin, int wanted) {
-        Tenure head = statuses.get(bin).head();
-        return head != null && head.generation() == wanted && hasCut(bin);
+        return ownership.hasBegun(bin, wanted);
     }
 
     /// How the bin has fared in the last step that was committed for it, if any was.
@@ -816,34 +382,41 @@ public final class LaneLedger {
 
     /// The bin's latest cut, which a scan never goes below: an owner may have released after its successor's fence.
     public Cut lastCut(int bin) {
-        return cuts.get(bin);
+        return output.lastCut(bin);
     }
 
     /// The time of its [#lastCut].
     long cutMs(int bin) {
-        return cuts.timeMs(bin);
+        return output.cutMs(bin);
+    }
+
+    /// The bin's owners have fired all of its timers before this time. It is that of the [#lastCut], unless that comes
+    /// from a scan.
+    public long firedMs(int bin) {
+        return output.firedMs(bin);
     }
 
     /// Of each bin's [#lastCut].
     public CutOrigins origins() {
-        return origins;
+        return output.origins();
     }
 
-    /// See [LedgerRecord.Drifted].
-    public boolean hasDrifted() {
-        return hasDrifted;
+    /// The bins that a writer has to scan now, or once an owner that was evicted while sending has been fenced.
+    public BinSet toBeScannedBy(long writer) {
+        return output.toBeScannedBy(writer);
     }
 
-    public Hedges hedges() {
-        return hedges;
+    /// For each sink, the offset of the latest fence. A scan reads at least this far.
+    public List<Long> fenceOffsets() {
+        return output.fenceOffsets();
     }
 
     public OpenSenders openSenders() {
-        return openSenders;
+        return output.openSenders();
     }
 
     public Marks marks() {
-        return marks;
+        return output.marks();
     }
 
     /// What tells which output stands after a rollback. Usually that is the [#marks].
@@ -851,13 +424,41 @@ public final class LaneLedger {
     /// A lane that is too large for those keeps its counts out of summaries, so a reader may lack some, and no
     /// takeover or trimming rests on them. Each term forgets them, which has the owners tell the new leader.
     public Marks counts() {
-        return looseCounts == null ? marks : looseCounts;
+        return output.counts();
+    }
+
+    /// The bins whose output may go on beyond what the ledger says of it. There are none after a clean stop.
+    public BinSet withOpenOutput() {
+        return BinSet.of(all().stream().filter(output::hasOpenOutput));
+    }
+
+    public Rejections rejections() {
+        return rejecting.rejections();
+    }
+
+    public StuckInputs stuck() {
+        return rejecting.stuck();
+    }
+
+    public Hedges hedges() {
+        return rejecting.hedges();
+    }
+
+    /// See [LedgerRecord.Drifted].
+    public boolean hasDrifted() {
+        return rejecting.hasDrifted();
+    }
+
+    /// Null unless a savepoint is being taken, or the job has stopped at one.
+    public @Nullable Saving saving() {
+        return savepoint.saving();
     }
 
     /// Whether the lane is to stop, and a bin's [#counts] may lack some of its output. They have to be final then,
     /// since they go on telling which of it a rollback has abandoned.
     public boolean lacksFinalCount(int bin) {
-        if (saving == null || !saving.order().stops() || rewinds.lastRollback() == null) {
+        Saving saving = saving();
+        if (saving == null || !saving.order().stops() || rewinds().lastRollback() == null) {
             return false;
         }
         Mark.Place place = counts().place(bin);
@@ -868,71 +469,52 @@ public final class LaneLedger {
         return all().stream().anyMatch(this::lacksFinalCount);
     }
 
+    public Rewinds rewinds() {
+        return losses.rewinds();
+    }
+
+    public Searches searches() {
+        return losses.searches();
+    }
+
+    /// Whether an operator has accepted that a scan does without a sink's record. Retention goes on removing records
+    /// during an acceptance, so that covers all which had been sent by then.
+    public boolean mayHaveExpired(int sink, long offset) {
+        return losses.mayHaveExpired(sink, offset);
+    }
+
     /// Going back forgets a bin's marks, and only an owner makes one.
     public boolean hasBeenOwnedSince(Rollback rollback, int bin) {
         return counts().place(bin) != null || status(bin).current().timeMs() > rollback.doubtedThroughMs();
     }
 
-    private void forgetLooseCounts() {
-        if (looseCounts != null) {
-            looseCounts.load(List.of());
-        }
-    }
-
-    /// The bin's owners have fired all of its timers before this time. It is that of the [#lastCut], unless that comes
-    /// from a scan.
-    public long firedMs(int bin) {
-        return cuts.firedMs(bin);
-    }
-
     /// How far the partitions have been copied that the lane merges, if it is a bridge's.
     public Progress bridged() {
-        return bridged;
+        return bridge.bridged();
     }
 
-    public Rejections rejections() {
-        return rejections;
+    /// Whether the job has been resized, and the lane has yet to be told that it has the output.
+    public boolean awaitsTakeover() {
+        return resize.awaitsTakeover();
     }
 
-    public Checkpoint origin() {
-        return origin;
+    /// Null unless the ledger or the job's record has it.
+    public @Nullable Takeover takeover() {
+        return resize.takeover();
     }
 
-    /// The newest of the [dev.tidewater.core.model.Formats] that may be written.
-    public int format() {
-        return format;
+    public Splice splice() {
+        return resize.splice();
     }
 
-    public long term() {
-        return term;
+    /// The other lane in whose partition a replay of this one may begin, if there is one.
+    public Optional<LaneId> borrowedLane() {
+        return Optional.of(splice().former()).filter(former -> !former.equals(lane) && mayReplayFormerLayout());
     }
 
-    /// The highest generation that has been assigned in the lane.
-    public int generation() {
-        return generation;
-    }
-
-    public boolean isEvicted(long writer) {
-        return evicted.contains(writer);
-    }
-
-    public Set<Long> evicted() {
-        return Collections.unmodifiableSet(evicted);
-    }
-
-    /// The evicted writers that have yet to be fenced, if only on the exchanges.
-    public List<Long> unfenced() {
-        return List.copyOf(unfenced);
-    }
-
-    /// For each sink, the offset of the latest fence. A scan reads at least this far.
-    public List<Long> fenceOffsets() {
-        return fenceOffsets;
-    }
-
-    /// The bins, grouped by status.
-    public List<Group> groups() {
-        return statuses.groups();
+    /// Whether a replay may begin before the lane took over from a former layout.
+    public boolean mayReplayFormerLayout() {
+        return resize.mayReplayFormerLayout(ownership);
     }
 
     /// What the store must keep for this lane.
@@ -941,75 +523,53 @@ public final class LaneLedger {
         for (Group group : groups()) {
             group.status().kept().forEach(kept -> live.merge(kept.id(), group.bins(), BinSet::union));
         }
-        if (saving != null) {
-            saving.toExport().forEach(stored -> live.put(stored.checkpoint(), stored.bins()));
-        }
+        savepoint.retain(live);
         live.remove(CheckpointId.ORIGIN);
-        return new Retained(live, Map.copyOf(published), Set.copyOf(evicted));
-    }
-
-    public Rewinds rewinds() {
-        return rewinds;
+        return new Retained(live, Map.copyOf(ownership.published()), Set.copyOf(evicted()));
     }
 
     public Footing footing() {
-        Map<List<Checkpoint>, BinSet> bins = new LinkedHashMap<>();
-        Set<Long> writers = new TreeSet<>(evicted);
-        writers.addAll(published.keySet());
-        for (Group group : groups()) {
-            BinStatus status = group.status();
-            bins.merge(List.of(status.current(), status.previous()), group.bins(), BinSet::union);
-            writers.addAll(status.pins().keySet());
-        }
-        List<Footing.Start> starts = bins.entrySet().stream()
-                .map(start -> new Footing.Start(
-                        start.getValue(),
-                        start.getKey().getFirst(),
-                        start.getKey().getLast()))
-                .toList();
-        return new Footing(generation, starts, List.copyOf(writers), rewinds, bridged, rejections.store());
-    }
-
-    public Searches searches() {
-        return searches;
-    }
-
-    public StuckInputs stuck() {
-        return stuck;
+        return new Footing(
+                generation(),
+                ownership.starts(),
+                ownership.writers(),
+                rewinds(),
+                bridged(),
+                rejections().store());
     }
 
     public Snapshot snapshot() {
-        List<Cut> all = IntStream.range(0, statuses.size()).mapToObj(cuts::get).toList();
+        List<Cut> all = output.storeCuts();
         boolean packs = format >= PackedCuts.FORMAT;
         return new Snapshot(
                 format,
-                term,
-                generation,
+                term(),
+                generation(),
                 groups(),
                 packs ? Map.of() : byIndex(all),
-                cuts.storeFired(),
-                new TreeMap<>(ceased),
-                unscanned,
-                List.copyOf(evicted),
+                output.storeFired(),
+                output.storeCeased(),
+                ownership.unscanned(),
+                List.copyOf(evicted()),
                 unfenced(),
-                fenceOffsets,
-                new TreeMap<>(published),
+                fenceOffsets(),
+                new TreeMap<>(ownership.published()),
                 transfers.groups(),
-                rejections.store(),
-                rewinds.equals(Rewinds.NONE) ? null : rewinds,
-                bridged.equals(Progress.NONE) ? null : bridged,
-                marks.store(),
-                stuck.store(),
-                stopped.isEmpty() ? null : List.copyOf(stopped),
-                origins.store(),
-                waivedBefore,
-                saving,
+                rejections().store(),
+                rewinds().equals(Rewinds.NONE) ? null : rewinds(),
+                bridged().equals(Progress.NONE) ? null : bridged(),
+                marks().store(),
+                stuck().store(),
+                output.storeStopped(),
+                origins().store(),
+                losses.waivedBefore(),
+                saving(),
                 wiring,
-                takeover,
-                searches.equals(Searches.NONE) ? null : searches,
-                openSenders.store(),
-                hasDrifted,
-                hedges.store(),
+                resize.store(),
+                searches().equals(Searches.NONE) ? null : searches(),
+                openSenders().store(),
+                hasDrifted(),
+                hedges().store(),
                 packs ? new PackedCuts(all) : null);
     }
 
@@ -1023,38 +583,13 @@ public final class LaneLedger {
     public void load(Snapshot snapshot) {
         rewire(snapshot.wiring());
         format = Math.max(format, snapshot.format());
-        term = snapshot.term();
-        stuck.load(snapshot.stuck());
-        generation = snapshot.generation();
-        snapshot.groups().forEach(group -> statuses.set(widening.of(group)));
-        unscanned = snapshot.unscanned();
-        openSenders.load(snapshot.openSenders());
-        hasDrifted = snapshot.drifted();
-        hedges.load(snapshot.hedges());
-        cuts.load(widening.cuts(snapshot.cutsByBin()), snapshot.firedMs());
-        origins.load(snapshot.origins());
-        ceased.clear();
-        ceased.putAll(widening.cuts(Objects.requireNonNullElse(snapshot.ceased(), Map.of())));
-        stopped.clear();
-        stopped.addAll(Objects.requireNonNullElse(snapshot.stopped(), List.of()));
-        evicted.addAll(snapshot.evicted());
-        unfenced.clear();
-        unfenced.addAll(snapshot.unfenced());
-        fenceOffsets = widening.offsets(snapshot.fenceOffsets());
-        waivedBefore = snapshot.waivedBefore() == null ? null : widening.offsets(snapshot.waivedBefore());
-        saving = snapshot.saving();
-        takeover = snapshot.takeover();
-        searches = Objects.requireNonNullElse(snapshot.searches(), Searches.NONE);
-        splice.heed(takeover);
-        published.clear();
-        published.putAll(snapshot.published());
+        ownership.load(snapshot, widening);
+        output.load(snapshot, widening);
         transfers.load(Objects.requireNonNullElse(snapshot.transfers(), List.of()));
-        if (snapshot.rejections() != null) {
-            rejections.load(snapshot.rejections());
-        }
-        rewinds = widening.of(Objects.requireNonNullElse(snapshot.rewinds(), Rewinds.NONE));
-        bridged = Objects.requireNonNullElse(snapshot.bridged(), Progress.NONE);
-        marks.load(widening.marks(Objects.requireNonNullElse(snapshot.marks(), List.of())));
-        forgetLooseCounts();
+        losses.load(snapshot, widening);
+        savepoint.load(snapshot);
+        rejecting.load(snapshot);
+        resize.load(snapshot);
+        bridge.load(snapshot);
     }
 }
