@@ -158,7 +158,7 @@ public final class LaneLedger {
                 stage.sinks(lane.index()).stream().map(spec::startOffset).toList();
         Predecessor predecessor = resizing == null ? null : resizing.predecessor();
         losses = new LossPart(
-                predecessor == null ? Rewinds.NONE : predecessor.rewindsOf(stage, lane.index(), sinkStarts));
+                predecessor == null ? Rewinds.NONE : InheritedRewinds.of(predecessor, stage, lane.index(), sinkStarts));
         Checkpoint first = new Checkpoint(
                 CheckpointId.firstOf(spec, stage),
                 spec.startOffset(stage.partition(lane.index())),

@@ -12,6 +12,7 @@ import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.Rewind;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.resize.Takeover;
 import dev.tidewater.core.savepoint.LanePlace;
@@ -405,7 +406,7 @@ public sealed interface LedgerRecord {
                 return footing.rewinds().stop() == null ? Formats.FIFTH : Formats.SIXTH;
             }
             boolean hasNewRewinds = footing.rewinds().all().stream()
-                    .anyMatch(rewind -> rewind.partition() == Rewinds.Rewind.NO_PARTITION || rewind.passedTo() != 0);
+                    .anyMatch(rewind -> rewind.partition() == Rewind.NO_PARTITION || rewind.passedTo() != 0);
             return unexpiredFrom != null || hasNewRewinds ? Formats.FOURTH : Formats.SECOND;
         }
     }

@@ -13,6 +13,7 @@ import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.load.Delays;
 import dev.tidewater.core.coordinator.losses.Losses;
 import dev.tidewater.core.coordinator.savepoints.Savepoints;
+import dev.tidewater.core.ledger.InheritedRewinds;
 import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.Logbook;
@@ -26,7 +27,6 @@ import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.model.TopicNames;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.resize.Pause;
-import dev.tidewater.core.resize.Predecessor;
 import dev.tidewater.core.resize.ResizeBoard;
 import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.core.resize.ResizeRun.State;
@@ -184,7 +184,7 @@ public final class Resizes {
         List<Logbook.Accepted> accepted = losses.accepted();
         return new Bequest(
                 hasSixthRules()
-                        ? Predecessor.of(
+                        ? InheritedRewinds.handOn(
                                 layout.spec().incarnation(),
                                 accepted.isEmpty() ? 0 : accepted.getLast().number(),
                                 rewinds)
