@@ -26,10 +26,17 @@ public final class LeaderMover {
 
     private final Reassigner kafka;
     private final Homes homes;
+    private Map<Partition, List<Integer>> lastHomes = Map.of();
 
     public LeaderMover(Reassigner kafka, Homes homes) {
         this.kafka = kafka;
         this.homes = homes;
+    }
+
+    /// Whether a slow broker leads something that another could. It asks neither Kafka nor the store.
+    public boolean isUrgent(ReplicaMap map, Verdict verdict) {
+        Set<Partition> heldUp = Set.copyOf(map.where(verdict::holdsUp));
+        return LeaderPlan.of(map, verdict, lastHomes).orders().keySet().stream().anyMatch(heldUp::contains);
     }
 
     /// Blocks and throws as [Reassigner] does.
@@ -45,6 +52,7 @@ public final class LeaderMover {
         moving.addAll(map.where(Replicas::mayBeMoving));
         LeaderPlan plan = LeaderPlan.of(map.without(moving), verdict, known);
         homes.write(plan.homes());
+        lastHomes = plan.homes();
         if (!plan.orders().isEmpty()) {
             kafka.reassign(plan.orders());
             kafka.elect(plan.orders().keySet());

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /// Takes leadership from slow brokers, and gives it back. It only ever changes the order of a partition's replicas, and
 /// puts only an in-sync one first.
@@ -23,11 +24,13 @@ public record LeaderPlan(Map<Partition, List<Integer>> orders, Map<Partition, Li
     private void add(Partition partition, Replicas replicas, Verdict verdict) {
         // Somebody who has moved the partition to other brokers has chosen its leader too.
         List<Integer> home = homes.computeIfPresent(partition, (_, order) -> replicas.areOn(order) ? order : null);
-        if (verdict.slow().contains(replicas.leader()) || verdict.slow().contains(replicas.preferred())) {
-            withSuccessorFirst(replicas, verdict).ifPresent(order -> {
-                homes.putIfAbsent(partition, replicas.order());
-                orders.put(partition, order);
-            });
+        if (verdict.holdsUp(replicas)) {
+            withSuccessorFirst(replicas, verdict)
+                    .or(() -> backHome(home, replicas, verdict))
+                    .ifPresent(order -> {
+                        homes.putIfAbsent(partition, replicas.order());
+                        orders.put(partition, order);
+                    });
         } else if (home != null && verdict.proven().contains(home.getFirst())) {
             if (replicas.areLedIn(home)) {
                 homes.remove(partition);
@@ -35,6 +38,13 @@ public record LeaderPlan(Map<Partition, List<Integer>> orders, Map<Partition, Li
                 orders.put(partition, home);
             }
         }
+    }
+
+    /// Otherwise a broker that has succeeded both others would keep three shares when it turns slow itself. A partition
+    /// that is at home has nowhere to go back to, so leaders cannot circle. See `journal/four-hundred-workers.md`.
+    private static Optional<List<Integer>> backHome(@Nullable List<Integer> home, Replicas replicas, Verdict verdict) {
+        return Optional.ofNullable(home)
+                .filter(order -> replicas.inSync().contains(order.getFirst()) && verdict.mayTakeBack(order.getFirst()));
     }
 
     /// There is none while a slow leader is alone in sync. It takes no appends then, so its followers soon catch up.

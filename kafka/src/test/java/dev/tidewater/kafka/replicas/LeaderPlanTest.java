@@ -39,6 +39,24 @@ class LeaderPlanTest {
     }
 
     @Test
+    void aSlowSuccessorGivesBackWhatNobodyElseMayTake() {
+        Replicas away = new Replicas(AWAY, 2, ALL);
+        Verdict othersRecover = new Verdict(Set.of(2), Set.of(0, 1), Set.of());
+        assertThat(plan(away, othersRecover, HOMES)).isEqualTo(new LeaderPlan(HOMES, HOMES));
+        assertThat(plan(new Replicas(AWAY, 2, Set.of(0, 2)), othersRecover, HOMES)
+                        .orders())
+                .isEmpty();
+        assertThat(plan(away, new Verdict(Set.of(2), Set.of(1), Set.of(0)), HOMES)
+                        .orders())
+                .containsEntry(PARTITION, List.of(0, 2, 1));
+
+        Verdict relapse = new Verdict(Set.of(1), Set.of(0, 2), Set.of());
+        assertThat(plan(new Replicas(HOME, 1, ALL), relapse, HOMES).orders())
+                .as("at home")
+                .isEmpty();
+    }
+
+    @Test
     void anElectionThatWasLeftOutIsMadeUpFor() {
         assertThat(plan(new Replicas(AWAY, 1, ALL), SLOW, HOMES))
                 .isEqualTo(new LeaderPlan(Map.of(PARTITION, AWAY), HOMES));

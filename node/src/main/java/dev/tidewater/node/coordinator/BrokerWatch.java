@@ -5,7 +5,6 @@ import dev.tidewater.kafka.LeaderMover;
 import dev.tidewater.kafka.Reassigner;
 import dev.tidewater.kafka.ReplicaProbe;
 import dev.tidewater.kafka.replicas.BrokerProblems;
-import dev.tidewater.kafka.replicas.LeaderPlan;
 import dev.tidewater.kafka.replicas.ReplicaMap;
 import dev.tidewater.kafka.replicas.SlowBrokers;
 import dev.tidewater.kafka.replicas.Verdict;
@@ -17,7 +16,6 @@ import dev.tidewater.node.http.Standing;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -85,7 +83,10 @@ final class BrokerWatch {
             LeaderMover mover = new LeaderMover(kafka, homes);
             while (true) {
                 Waits.sleep(SlowBrokers.ROUND);
-                Waits.until(REST, SlowBrokers.ROUND, this::isUrgent);
+                Waits.until(
+                        REST,
+                        SlowBrokers.ROUND,
+                        () -> refusal == null && !verdict.slow().isEmpty() && mover.isUrgent(map, verdict));
                 try {
                     if (loop.standing() != Standing.STANDS_BY) {
                         mover.follow(verdict);
@@ -103,11 +104,5 @@ final class BrokerWatch {
 
     private boolean isWell(int broker) {
         return map.live().contains(broker) && !verdict.slow().contains(broker);
-    }
-
-    private boolean isUrgent() {
-        return refusal == null
-                && !verdict.slow().isEmpty()
-                && !LeaderPlan.of(map, verdict, Map.of()).orders().isEmpty();
     }
 }
