@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidewater.core.coordinator.Fixtures;
 import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.message.Hedging;
 import dev.tidewater.core.message.Relayed;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.BinSet;
@@ -16,6 +17,7 @@ import dev.tidewater.core.wire.Signer;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +61,37 @@ class RelayedRecordsTest {
         report(70, 3, 2);
         run();
         assertThat(lane()).containsExactly("0 in term 1", "a", "c", "70 in term 1");
+    }
+
+    @Test
+    void aStandbysSpanCountsOnlyIfAllBeforeItIsKnown() {
+        report(30, 0, 0);
+        run();
+        hedge(40, 60, null);
+        run();
+        assertThat(lane()).containsExactly("0 in term 1", "30 in term 1");
+
+        hedge(30, 70, null);
+        run();
+        assertThat(lane()).containsExactly("0 in term 1", "30 in term 1", "70 in term 1");
+    }
+
+    @Test
+    void norAfterALostReportWithItsRecords() {
+        hedge(0, 60, new Relayed(1, 0, List.of()));
+        run();
+        assertThat(lane()).containsExactly("0 in term 1");
+
+        hedge(0, 70, new Relayed(1, 1, List.of()));
+        run();
+        assertThat(lane()).containsExactly("0 in term 1", "70 in term 1");
+    }
+
+    private void hedge(long fromMs, long beforeMs, @Nullable Relayed relayed) {
+        Hedging hedging = new Hedging(
+                List.of(), List.of(new Hedging.Span(fromMs, frontierAt(beforeMs).getFirst())));
+        aggregator.onReport(
+                new WorkerMessage.Frontiers(List.of(), List.of(), WRITER + 1, List.of(), List.of(), relayed, hedging));
     }
 
     @Test
