@@ -39,14 +39,14 @@ class SlowWorkerTest {
     }
 
     @Test
-    void aHandoffInALaterStageDoesNotWaitForItOnceItsStandbysHaveAgreed() {
-        assertThat(handoffMs(1, PAUSE_MS, 22)).isLessThan(PROMPT_MS);
+    void aHandoffInALaterStageDoesNotWaitForIt() {
+        assertThat(handoffMs(1, PAUSE_MS)).isLessThan(PROMPT_MS);
     }
 
     @Test
     @KnownBug(id = "K2-43", failsWith = "the handoff's time")
-    void aHandoffInALaterStageDoesNotWaitForIt() {
-        assertThat(handoffMs(1, PAUSE_MS)).as("the handoff's time").isLessThan(PROMPT_MS);
+    void norDoesItWithoutStandbys() {
+        assertThat(handoffMs(1, PAUSE_MS, 0)).as("the handoff's time").isLessThan(PROMPT_MS);
     }
 
     @Test
@@ -66,15 +66,15 @@ class SlowWorkerTest {
     }
 
     private static long handoffMs(int stage, long pauseMs) {
-        return handoffMs(stage, pauseMs, 2);
+        return handoffMs(stage, pauseMs, 1);
     }
 
     /// From the planned time to the step's end.
-    private static long handoffMs(int stage, long pauseMs, int secondsBefore) {
+    private static long handoffMs(int stage, long pauseMs, int standbys) {
         Load load = new Load(Extra.LATER_STAGE, 500, 50, 0, 0);
-        try (LoadedScene scene = new LoadedScene(Setup.standard(8, 1), 4, 32, load)) {
+        try (LoadedScene scene = new LoadedScene(Setup.standard(8, 1).withStandbys(standbys), 4, 32, load)) {
             scene.scheduler.runFor(3 * SECOND);
-            scene.feed(secondsBefore);
+            scene.feed(2);
             List<History.Span> owners = scene.leader().owners();
             History.Span moved = owners.stream()
                     .filter(span -> span.stage() == stage)
