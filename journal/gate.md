@@ -42,7 +42,7 @@ Earlier rules did not record the times of waiting copies. A lane that gains its 
 
 Starting and the prefill take about two thirds of those times, which flatters both ratios. A declared source's writers took 1,837 to 2,383 ns an event, and 1,887 to 2,559 before.
 
-A real outage of 300 s at 8,000 events/s, on four starved processors, showed no gain: output was prompt 53 s after the workers' start, and 49 s before. That backlog fitted the agendas' memory. Both runs passed `verify`.
+A real outage of 300 s at 8,000 events/s, on four starved processors, showed no gain. Output was prompt 53 s after the workers' start, and 49 s before. State peaked at 130 MiB, with a worker's bins moved, and at 97 before. That backlog probably fitted the agendas' memory, and a larger one was not timed. Both runs passed `verify`.
 In the simulator, `GateTest` has no event of such an outage reach an agenda.
 
 ## The wait of a fresh event
@@ -83,6 +83,10 @@ The host stole a tenth of the time in the gate's first `synced` run. All three f
 - **The first part is the producers'.** Each lane has to show a later stamp, which takes about one interval between batches. With the reports it is already over half of a declared score's median.
 - **A frontier that skipped the log** would save the last two parts. But the verdict would then depend on records that are not yet in the lane. Rejects and forwards would first need their own stamps as their times, which changes results.
 - **One misplaced record still turns the backlog before it into state,** in its own lane, and the whole backlog in its home lane, where the copy comes last. The gate would have to forward such records, and take copies early. That needs the same change of times.
+
+## Planted faults
+
+Running an event of a frontier's own time fails seed 1, and passing an obstacle fails seed 11. Ignoring `keptThroughMs` failed none of 170 seeds, so `GateTest` has a scene that it fails.
 
 ## Wrong guesses
 

@@ -83,6 +83,24 @@ class GateTest {
         }
     }
 
+    /// Lane 1 is the key's home, and records of one time go by their partitions.
+    @Test
+    void anEventGoesBeforeAWaitingCopyOfItsMillisecondFromALaterPartition() {
+        try (TimedRun run = new TimedRun(Partitioning.ANY)) {
+            run.send(3, GateTest::atHome);
+            run.sendOne(3, "4");
+            long strayMs = run.world.input(new LaneId(0, 3)).records().getLast().timestampMs();
+            SimPartition home = run.world.input(new LaneId(0, 1));
+            home.setClock(_ -> strayMs);
+            run.world.scheduler().runFor(200 * MS);
+            run.sendOne(1, "3");
+            home.setClock(trueMs -> trueMs);
+            run.world.scheduler().runFor(2 * SECOND);
+
+            assertThat(run.read("seen", "k0")).containsExactly("0", "1", "2", "3", "4");
+        }
+    }
+
     @Test
     void anOlderJobGetsItsGateWithTheNewRules() {
         try (TimedRun run = new TimedRun(Formats.SIXTH)) {
