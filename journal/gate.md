@@ -86,7 +86,7 @@ The host stole a tenth of the time in the gate's first `synced` run. All three f
 
 ## Planted faults
 
-Running an event of a frontier's own time fails seed 1, and passing an obstacle fails seed 11. Ignoring `keptThroughMs` failed none of 170 seeds, so `GateTest` has a scene that it fails.
+Running an event of a frontier's own time fails seed 1, passing an obstacle fails seed 11, and running ahead past the last frontier fails seed 136. Ignoring `keptThroughMs` failed none of 170 seeds, so `GateTest` has a scene that it fails.
 
 ## Wrong guesses
 
