@@ -97,6 +97,18 @@ class HotWorkersTest {
         }
     }
 
+    /// Its events ask for 137% of the thread. Each cycle of the longest kind would add to every later stage's wait.
+    @Test
+    void soIsOneWhoseLoadIsFarBeyondAThread() {
+        try (LoadedScene scene = warmScene(Extra.LATER_STAGE, true)) {
+            long fromMs = scene.nowMs();
+            feed(scene, 4, 3.8, 1, 1, 1);
+
+            assertThat(scene.waitMs(LoadedScene.EXTRAS, 1, fromMs, fromMs + 3_000))
+                    .isLessThan(300);
+        }
+    }
+
     @Test
     void withoutTheAutopilotItKeepsItsBinsAndCarriesItsPartOfTheNextPeak() {
         try (LoadedScene scene = warmScene(Extra.NOTHING, false)) {

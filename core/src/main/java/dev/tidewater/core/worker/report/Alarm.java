@@ -13,6 +13,8 @@ final class Alarm {
     private static final double FULL = 0.8;
 
     private static final double STOPPED = 0.5;
+    /// A full thread that is denied less than this share owes that to its events.
+    private static final double LITTLE = 0.2;
     /// For so long it counts as ringing, and a thread has to be calm for as long before it rings again.
     private static final long RINGING_US = 500_000;
 
@@ -22,6 +24,7 @@ final class Alarm {
     private int reportsLeft = EARLY_REPORTS;
     private long ringingUs;
     private long calmUs;
+    private boolean ringsForEvents;
 
     /// @param spanUs since the last report
     boolean isLookDue(long spanUs) {
@@ -33,6 +36,9 @@ final class Alarm {
         long spanUs = effort.spanUs() - seen.spanUs();
         boolean isAtLimit = effort.eventsUs() - seen.eventsUs() >= FULL * spanUs
                 || effort.deniedUs() - seen.deniedUs() >= STOPPED * spanUs;
+        if (isAtLimit && reportsLeft == EARLY_REPORTS) {
+            ringsForEvents = effort.deniedUs() - seen.deniedUs() < LITTLE * spanUs;
+        }
         seen = effort;
         ringingUs = isAtLimit && reportsLeft == EARLY_REPORTS ? RINGING_US : ringingUs - spanUs;
         calmUs = isAtLimit ? 0 : calmUs + spanUs;
@@ -45,6 +51,10 @@ final class Alarm {
 
     void onReport() {
         seen = Effort.NONE;
+    }
+
+    boolean ringsForEvents() {
+        return isRinging() && ringsForEvents;
     }
 
     boolean isRinging() {

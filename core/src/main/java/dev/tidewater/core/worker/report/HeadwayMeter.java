@@ -94,6 +94,11 @@ public final class HeadwayMeter {
         return alarm.isRinging();
     }
 
+    /// Whether that is because of its events, and not of its machine.
+    public boolean isInSurge() {
+        return alarm.ringsForEvents();
+    }
+
     public WorkerMessage.Headway take(List<LaneWorker> lanes) {
         long spanNs = context.clock().nowNs() - reportedNs;
         long ranNs = context.clock().threadNs() - threadNs;

@@ -21,6 +21,9 @@ public final class Scheduler {
     private static final long MS = 1_000_000;
     /// For a turn, and for the beginnings of all the turns of a cycle.
     static final long LONGEST_NS = 50 * MS;
+    /// In a surge, a turn ends after one to two times this. The reports, the handoffs that they lead to and a later
+    /// stage's records each pass through several cycles. See `journal/early-reports.md`.
+    private static final long SURGE_TURN_NS = 4 * MS;
     /// A turn within a slice has so many items.
     private static final int SHORT_TURN_ITEMS = 64;
     /// So many rounds give a lane about as much output as one batch takes.
@@ -76,6 +79,7 @@ public final class Scheduler {
     private long spareNs;
 
     private boolean hasCoreToSpare;
+    private boolean isInSurge;
     private boolean holdsStandbysBack;
     /// Whether the last cycle served only the standbys, so that all of its time is theirs.
     private boolean wasForStandbys;
@@ -107,6 +111,11 @@ public final class Scheduler {
     /// Says whether the machine has an idle core, so that standbys may take all of this thread's spare time.
     public void setCoreToSpare(boolean hasOne) {
         hasCoreToSpare = hasOne;
+    }
+
+    /// Says whether events have only just filled the thread.
+    public void setInSurge(boolean isIn) {
+        isInSurge = isIn;
     }
 
     public void beginCycle(Mode next, long nowNs) {
@@ -205,10 +214,12 @@ public final class Scheduler {
     private boolean runEach(RunQueue queue) {
         int turns = queue.size();
         int items = mode == Mode.BACKLOG && queue.share != Share.LOADS ? backlogTurnItems : fullTurnItems;
+        quantum.sliceNs = isInSurge && mode == Mode.FRESH ? SURGE_TURN_NS : LONGEST_NS;
         boolean worked = queue.runNext(items);
         while (--turns > 0 && (queue.share == Share.LOADS || hasTime())) {
             worked |= queue.runNext(items);
         }
+        quantum.sliceNs = LONGEST_NS;
         queue.owedNs = 0;
         return worked;
     }
