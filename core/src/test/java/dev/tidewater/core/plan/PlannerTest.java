@@ -200,13 +200,15 @@ class PlannerTest {
         }
     }
 
-    @Test
-    void fullSizeClusterIsEvenedOutWithFewWritersALane() {
+    /// The most includes what idle bins count as. A light cluster is left less even, for the sake of fewer readers.
+    @ParameterizedTest
+    @CsvSource({"400, 1.12", "1000, 1.27"})
+    void fullSizeClusterIsEvenedOutWithFewWritersALane(int binsOfAThread, double mostLevel) {
         Random random = new Random(1);
-        cluster(1_000, 900, 128, 131_072, _ -> uneven(random) / 400, _ -> (long) (uneven(random) * 3e7));
+        cluster(1_000, 900, 128, 131_072, _ -> uneven(random) / binsOfAThread, _ -> (long) (uneven(random) * 3e7));
         List<Step> steps = rebalance();
 
-        assertThat(peakOverMean(BinLoad::cpu)).isLessThan(1.12); // The tolerance, and what idle bins count as.
+        assertThat(peakOverMean(BinLoad::cpu)).isLessThan(mostLevel);
         assertThat(movedBins(steps)).isLessThan(131_072 / 6);
         assertThat(bins.stream()
                         .map(bin -> List.of(bin.lane(), bin.host()))
@@ -226,6 +228,7 @@ class PlannerTest {
             drain(host);
         }
         assertThat(lanesPerHost().getAverage()).isLessThan(lanes + 0.1);
+        assertThat(lanesPerHost().getMax()).isLessThanOrEqualTo(5);
         double[] after = sums(BinLoad::cpu);
         assertThat(IntStream.range(0, count).filter(host -> after[host] > before[host] + 1e-9))
                 .allSatisfy(taker -> assertThat(after[taker]).isLessThan(Math.max(0.4, 1.25 * busy)));
@@ -234,6 +237,7 @@ class PlannerTest {
         rebalance();
         assertThat(peakOverMean(BinLoad::cpu)).isLessThan(mostLevel);
         assertThat(lanesPerHost().getAverage()).isLessThan(lanes);
+        assertThat(lanesPerHost().getMax()).isLessThanOrEqualTo(5);
         assertThat(rebalance()).isEmpty();
     }
 
