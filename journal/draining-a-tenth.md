@@ -34,7 +34,34 @@ Five workers were drained, once for each build, on shared machines, with every o
 **The target of 15 s is missed.** Two workers had a third of their state to copy, and the last was one of them. Four workers were seen demoted in that phase, and the store's machines were idle for only 24% of it. What those steps waited for was not traced.
 Of 66 handoffs, 17 fell back, against none before. Slow workers now release where they stand, which may account for them. The rebalance back still had four steps left after 40 s.
 
-## What is left
+## Tracing that run in the simulator
 
-- Each holder of a bin fetches its whole lane. Drains, reliefs and new standbys scatter bins over lanes for good: a worker received 1.8 MB/s at first, and 4.1 to 5.1 after the drain. `Evacuation` and `StandbyPlacer` only lean towards a lane's readers.
-- A checkpoint at once for every bin that loses its cover would save up to 5 s more. We did not build it, since a lost rack would set off all of them together.
+`sim.large.ScriptedRun 48 82 100 0.2 SEED steady:20 steal:45 busy-store:5 drain:40 return:40` gives a fifth of the hosts stops that take up to 40% of their time, and has the store answer in half a second.
+With a prompt store and short lanes, no drain took over 3 s. With the busy one, all four symptoms came back. That the real run had the same causes is inferred.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| The slow drain and return | A busy store makes a writer's checkpoints up to six times rarer. A step that copies waited for the end of that rest, for up to 25 s. | A bin that loses its cover is checkpointed within 2 s, once, at a point that differs by writer. |
+| Copies in a drain | A plan counted only on warm standbys, and one on a stuttering host is often a little late. | It counts on any that has the files. |
+| Handoffs that fell back | All were demoted workers' reliefs, which [release where they stand](early-reports.md) on purpose. No step of a drain or a rebalance fell back. | None |
+| Many demotions | A few stops in a row look like a stopped worker, and among shared hosts there is always a next worst. | See below. |
+
+| Seeds 1 and 2 | The drain, s | The return, s | The most demoted at once |
+|---|--:|--:|--:|
+| Before | 15.6, 27.3 | 19.0, unfinished after 40 | 6, 7 |
+| After | 4.8, 3.1 | 6.0, 7 | 5, 5 |
+
+The changes were not timed apart. Both rows have the placement of [few readers](few-readers.md).
+
+### Stutters that are borne
+
+Two runs on twelve machines with 2.9 GB a worker showed what a demotion costs. One drain got three unharmed workers demoted in each, and 13 and 26 GB were copied where 5.8 would have done.
+Five of the eight stutters in their logs that were no planned fault had stops of only 26 to 35 ms, while every worker's p99 was about 120 ms or more. The writers were waiting for a core beside their own copies.
+
+A stop still counts from 20 ms, but that is now multiplied by:
+
+- the workers' median p99 over `latency-target`, if that is more than one;
+- three, for ten seconds after the worker has fetched files;
+- one more for each thirtieth of the writers that is demoted, besides the first.
+
+None of that excuses a thread that has been denied half of its last second. Only the last factor was in the runs above. The first two are tested on the model of `ControllerTest`, and have not been seen on real machines.
