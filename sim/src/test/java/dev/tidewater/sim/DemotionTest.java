@@ -63,6 +63,20 @@ class DemotionTest {
         }
     }
 
+    /// Each start loses other packets. In the last, the delay falls by chance just as it has lasted long enough, which
+    /// once passed for catching up.
+    @ParameterizedTest
+    @ValueSource(longs = {74, 296, 370})
+    void aWorkerThatLosesPacketsIsDemotedForBeingBehindItsStandbys(long startMs) {
+        scene.scheduler.runFor(startMs * MS);
+        var _ = slowDown("network");
+        scene.feed(4);
+
+        assertThat(view().demoted()).contains("network").endsWith("while their standbys kept up");
+        assertThat(view().bins()).isZero();
+        assertThat(demoted()).containsExactly("w1");
+    }
+
     /// It runs for 5 ms in every 50, which is enough for this load.
     @Test
     void aWorkerThatStuttersLosesItsBinsAlthoughItKeepsUpAndFailsItsTrial() {

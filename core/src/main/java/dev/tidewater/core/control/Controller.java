@@ -43,6 +43,7 @@ public final class Controller {
     private final Map<String, Long> fillsMs = new HashMap<>();
 
     private long choresMs = Watched.NEVER;
+    private long usualP99Ms;
     private List<Limit> limits = List.of();
     private Map<String, Double> hot = Map.of();
 
@@ -59,6 +60,11 @@ public final class Controller {
     /// How many workers like the present ones would carry the load with room to spare, once that is known.
     public OptionalInt workersWanted() {
         return demand.workers(forecast.expectedLoad());
+    }
+
+    /// [Fleet#usualP99Ms] at the last review.
+    public long usualP99Ms() {
+        return usualP99Ms;
     }
 
     public List<Limit> limits() {
@@ -98,6 +104,7 @@ public final class Controller {
     public List<Remedy> review(Fleet fleet, long nowMs) {
         List<Watched> writers = new ArrayList<>();
         List<Watched> sound = new ArrayList<>();
+        usualP99Ms = fleet.usualP99Ms();
         for (Fleet.Seat seat : fleet.seats()) {
             Watched writer = watched.computeIfAbsent(seat.slot(), Watched::new);
             writer.onSeat(seat, nowMs);

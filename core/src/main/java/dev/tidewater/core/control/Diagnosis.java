@@ -139,7 +139,9 @@ final class Diagnosis {
         boolean isGrave = growingMs(owner, 1) > GRAVE_TARGETS * targetMs && owner.bottleneck(FEW) != Bottleneck.NETWORK;
         int span = isGrave ? 1 : SPAN;
         int reports = FEW * span;
-        long lateMs = growingMs(owner, span);
+        // Lost packets make the delay rise and fall by chance, so there a fall is no sign of catching up.
+        boolean awaitsNetwork = !isGrave && owner.has(reports) && owner.bottleneck(reports) == Bottleneck.NETWORK;
+        long lateMs = awaitsNetwork ? lastingMs(owner, span, Vitals::lateMs) : growingMs(owner, span);
         if (lateMs <= targetMs || lateMs <= LATER * peers.median(Figure.LATE_MS)) {
             return Optional.empty();
         }

@@ -19,6 +19,8 @@ public final class Releases {
     private static final int TAKEOVER_PARTS = 3;
     /// A release needs so many trips through the log, and a thread that is stopped again and again misses each answer.
     private static final int TRIPS = 3;
+    /// A takeover needs about so many: to evict, to fence, to scan, and to record where the output stopped.
+    private static final int TAKEOVER_TRIPS = 10;
     /// Bins without a warm successor have to be loaded and replayed, which takes about so many times longer.
     private static final int COLD_TAKEOVERS = 4;
     /// Every writer sends to the exchanges' brokers. If one in so many waits, those are to blame.
@@ -62,8 +64,9 @@ public final class Releases {
         for (Member owner : roster.responsive()) {
             if (isToLoseAll(owner)) {
                 long waitMs = expectedWaitMs(owner);
-                long takeoverMs = takeovers.expectedMs() * (isCovered.test(owner) ? 1 : COLD_TAKEOVERS);
-                if (waitMs > takeoverMs && hasSuccessor() && !awaitsSharedBrokers(owner)) {
+                long takeoverMs = Math.max(takeovers.expectedMs(), TAKEOVER_TRIPS * controller.usualP99Ms())
+                        * (isCovered.test(owner) ? 1 : COLD_TAKEOVERS);
+                if (waitMs > takeoverMs && hasSuccessor() && !doManyWait(owner) && !awaitsSharedBrokers(owner)) {
                     roster.doom(
                             owner,
                             "it is slow, and would need %d ms to release its bins, where a takeover needs %d"
@@ -95,17 +98,25 @@ public final class Releases {
 
     /// Whether its output waits for brokers for which others wait too. A takeover's fence would wait for those as well.
     public boolean awaitsSharedBrokers(Member owner) {
-        if (!awaitsLog(owner)) {
-            return false;
-        }
-        List<Member> others = roster.responsive().stream()
+        return awaitsLog(owner)
+                && (doManyWait(owner)
+                        || ownersBeside(owner).stream()
+                                .anyMatch(other -> awaitsLog(other) && sendsBeside(owner, other)));
+    }
+
+    /// A slow owner may have sent nothing in its last few reports, so its own wait is no part of this.
+    private boolean doManyWait(Member owner) {
+        List<Member> others = ownersBeside(owner);
+        long waiting = others.stream().filter(this::awaitsLog).count();
+        return waiting > 0 && WAITING_PARTS * waiting >= others.size();
+    }
+
+    private List<Member> ownersBeside(Member owner) {
+        return roster.responsive().stream()
                 .filter(other -> !other.worker().equals(owner.worker())
                         && !roster.isDemoted(other)
                         && other.count(LaneShare::head) > 0)
                 .toList();
-        List<Member> waiting = others.stream().filter(this::awaitsLog).toList();
-        return (!waiting.isEmpty() && WAITING_PARTS * waiting.size() >= others.size())
-                || waiting.stream().anyMatch(other -> sendsBeside(owner, other));
     }
 
     private static boolean sendsBeside(Member owner, Member other) {
