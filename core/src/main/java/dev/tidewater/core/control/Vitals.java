@@ -53,7 +53,7 @@ public record Vitals(
     }
 
     /// A busy thread answers for its whole backlog, even if no other reader is ahead of it.
-    long lateMs() {
+    public long lateMs() {
         return isBusy() ? Math.max(ownedMs, effort.behindMs()) : ownedMs;
     }
 

@@ -64,8 +64,9 @@ public final class Releases {
         for (Member owner : roster.responsive()) {
             if (isToLoseAll(owner)) {
                 long waitMs = expectedWaitMs(owner);
-                long takeoverMs = Math.max(takeovers.expectedMs(), TAKEOVER_TRIPS * controller.usualP99Ms())
-                        * (isCovered.test(owner) ? 1 : COLD_TAKEOVERS);
+                long takeoverMs = Math.max(
+                        takeovers.expectedMs() * (isCovered.test(owner) ? 1 : COLD_TAKEOVERS),
+                        TAKEOVER_TRIPS * controller.usualP99Ms());
                 if (waitMs > takeoverMs && hasSuccessor() && !doManyWait(owner) && !awaitsSharedBrokers(owner)) {
                     roster.doom(
                             owner,
@@ -92,7 +93,7 @@ public final class Releases {
     /// It has to come to the handoff's record first.
     private long expectedWaitMs(Member owner) {
         return delays.last(owner, 1).stream()
-                .mapToLong(report -> report.ownedMs() + TRIPS * report.pauseMs())
+                .mapToLong(report -> report.lateMs() + TRIPS * report.pauseMs())
                 .sum();
     }
 
