@@ -66,7 +66,6 @@ public final class Keeping implements Job {
 
     @Override
     public void define(Flow flow, Params params) {
-        params.text("release", "");
         new Relay().define(flow, params);
         var events = flow.bridge("events", Relay.TEXT, Relay.TEXT, BridgeTime.arrival());
         flow.startAtGroup("events", "former");

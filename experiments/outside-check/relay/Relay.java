@@ -40,6 +40,12 @@ public final class Relay implements Job {
 
     @Override
     public void define(Flow flow, Params params) {
+        stages(flow, params);
+    }
+
+    /// Returns the first stage's output.
+    static KeyedStream<String, String> stages(Flow flow, Params params) {
+        params.text("release", "");
         var partitioning = params.text("partitioning", "any").equals("java") ? Partitioning.JAVA : Partitioning.ANY;
         var first = flow.source("in", TEXT, TEXT, partitioning).process("count-0", new Count(0));
         first.filter(value -> number(value) % 4 < 2).sink("first", TEXT);
@@ -61,5 +67,6 @@ public final class Relay implements Job {
                         Measure.count("keys"), Measure.sum("events", (String value) -> Long.parseLong(value.split(" ")[1]))))
                 .map(total -> total.value().get("keys") + " " + total.value().get("events"))
                 .sink("totals", TEXT);
+        return first;
     }
 }

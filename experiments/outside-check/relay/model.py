@@ -1,5 +1,5 @@
 """What Relay.java must have sent, from its input and its rejects alone. `faults` returns a list of sentences."""
-import collections, re
+import collections, itertools, re
 
 Row = collections.namedtuple("Row", "topic partition offset timeMs key value header")
 SINKS = ["first", "second", "third", "each", "totals", "relay.rejects"]
@@ -38,8 +38,16 @@ def only(wanted, test):
     return {key: [value for value in values if test(number(value))] for key, values in wanted.items()}
 
 
-def results(log, refused):
-    """`refused` tells the inputs that are in the wrong partition for the job's declaration."""
+def first_stage(key_rows, erased_ms=0):
+    """One key's outputs, and its windows' counts. An erasure resets its count, and empties the window that is open then."""
+    parts = [row for row in key_rows if row.timeMs < erased_ms], [row for row in key_rows if row.timeMs >= erased_ms]
+    kept = [row for row in key_rows if not erased_ms - 3000 <= row.timeMs // 3000 * 3000 <= row.timeMs < erased_ms]
+    return ([f"{row.value} {count} {row.timeMs}" for rows in parts for count, row in enumerate(rows, 1)],
+            collections.Counter(row.timeMs // 3000 * 3000 for row in kept))
+
+
+def results(log, refused, erased={}):
+    """`refused` tells the inputs that are in the wrong partition for the job's declaration. `erased` has a time for some keys."""
     rejects = collections.Counter(("kgh".index(row.key[0]), int(re.search(r"\d{7,}", row.value)[0])) for row in log["relay.rejects"])
     misplaced = {(0, number(row.value)) for row in log["in"] if refused(row)}
     yield from (f"{each} is rejected {count} times" for each, count in rejects.items() if count > 1)
@@ -48,9 +56,7 @@ def results(log, refused):
 
     first, windows = {}, collections.defaultdict(collections.Counter)
     for key, rows in by_key(log["in"]).items():
-        rows = [row for row in rows if (0, number(row.value)) not in rejects]
-        first[key] = [f"{row.value} {count} {row.timeMs}" for count, row in enumerate(rows, 1)]
-        windows[key].update(row.timeMs // 3000 * 3000 for row in rows)
+        first[key], windows[key] = first_stage([row for row in rows if (0, number(row.value)) not in rejects], erased.get(key, 0))
     yield from compare("first", only(first, lambda n: n % 4 < 2), log["first"])
     yield from compare("each", {key: [f"{start} {count}" for start, count in sorted(counts.items())] for key, counts in windows.items()}, log["each"])
     totals = collections.defaultdict(list)
@@ -80,16 +86,22 @@ def varints(data):
             value = shift = 0
 
 
+def position(header):
+    data = iter(header)
+    _, stage, bin, generation, ordinal, _ = itertools.islice(varints(data), 6)
+    return stage, bin, generation, ordinal, next(varints(bytes(data)[4:]), 0)
+
+
 def ownership(log, tenures):
     """A bin numbers its records in a sink with no gap, no owner sends after a later one, and its tenures tile time."""
     for sink in SINKS:
         last = {}
         for row in log[sink]:
-            _, stage, bin, generation, ordinal = list(varints(bytes.fromhex(row.header)))[:5]
-            before = last.get((stage, bin), (0, -1))
+            stage, bin, generation, ordinal, incarnation = position(bytes.fromhex(row.header))
+            before = last.get((incarnation, stage, bin), (0, -1))
             if generation < before[0] or ordinal != before[1] + 1:
                 yield f"{sink}: bin {stage}/{bin} has (generation, ordinal) {generation, ordinal} after {before}"
-            last[stage, bin] = generation, ordinal
+            last[incarnation, stage, bin] = generation, ordinal
     ends = {}
     for tenure in sorted(tenures, key=lambda tenure: tenure["generation"]):
         bin = tenure["stage"], tenure["bin"]
@@ -99,8 +111,8 @@ def ownership(log, tenures):
     yield from (f"bin {bin} has no owner" for bin, end in ends.items() if end is not None)
 
 
-def faults(log, live, confirmed, tenures, refused):
+def faults(log, live, confirmed, tenures, refused, erased={}):
     logged = collections.Counter(row.value for row in log["in"])
     found = [f"input {value} is logged {logged[value]} times" for value in {*confirmed, *logged} if logged[value] != 1]
     found += [f"{sink}: a consumer got other records than the log has" for sink in SINKS if sorted(live[sink]) != sorted(log[sink])]
-    return found + list(results(log, refused)) + list(ownership(log, tenures))
+    return found + list(results(log, refused, erased)) + list(ownership(log, tenures))

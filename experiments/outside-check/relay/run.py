@@ -37,11 +37,11 @@ def say(*words):
     print(time.strftime("%T", time.gmtime()) + f".{int(time.time() * 10) % 10}", *words, flush=True)
 
 
-def build(folder, jobs):
+def build(folder, jobs, release):
     jdk, classes = Path(os.environ["JAVA_HOME"]) / "bin", folder / "classes"
     (classes / "META-INF/services").mkdir(parents=True)
     (classes / "META-INF/services/dev.tidewater.api.Job").write_text(jobs[0])
-    subprocess.run([jdk / "javac", "-proc:none", "-cp", f"{args.old or args.release}/lib/*", "-d", classes,
+    subprocess.run([jdk / "javac", "-proc:none", "-cp", f"{release}/lib/*", "-d", classes,
                     *(HERE / f"{job}.java" for job in jobs)], check=True)
     subprocess.run([jdk / "jar", "cf", folder / "relay.jar", "-C", classes, "."], check=True)
     return folder / "relay.jar"
@@ -75,7 +75,7 @@ class Run:
     def __init__(self, folder):
         self.folder, self.rng, self.problems = folder, random.Random(args.seed), []
         self.releases = dict.fromkeys(NODES, args.old or args.release)
-        settings = {"job": build(folder, self.JOBS), "param.partitioning": args.partitioning, "bins": BINS[0], "exchange-bins": BINS[1], "broker-cores": 1,
+        settings = {"job": build(folder, self.JOBS, args.old or args.release), "param.partitioning": args.partitioning, "bins": BINS[0], "exchange-bins": BINS[1], "broker-cores": 1,
                     "worker-memory": "512m", "java-options": "-XX:TieredStopAtLevel=1"}
         self.cluster = Cluster(args.old or args.release, folder / "cluster", {})
         del self.cluster.settings["param.window"]
@@ -91,18 +91,22 @@ class Run:
     def kill(self, *names):
         self.problems += [f"{name} stopped by itself" for name in self.cluster.kill(*names)]
 
-    def send(self):
+    def place(self, rng, number):
         """Keys that end in 7 go one partition past their homes."""
+        key = f"k{int(1500 * rng.random() ** 2)}"
+        return key, (home(key) + key.endswith("7")) % 4
+
+    def send(self):
         rng = random.Random(args.seed)
-        producer = Producer(KAFKA | {"enable.idempotence": True, "partitioner": "murmur2", "topic.metadata.refresh.interval.ms": 2000})
+        producer = Producer(KAFKA | {"enable.idempotence": True, "partitioner": "murmur2", "linger.ms": 0, "topic.metadata.refresh.interval.ms": 2000})
 
         def note(error, record):
             if not error:
                 self.confirmed.append(record.value().decode())
 
         for number in itertools.count(1_000_000):
-            key = f"k{int(1500 * rng.random() ** 2)}"
-            producer.produce("in", str(number), key, partition=(home(key) + key.endswith("7")) % 4, on_delivery=note)
+            key, partition = self.place(rng, number)
+            producer.produce("in", str(number), key, partition=partition, on_delivery=note)
             producer.poll(0)
             if self.input_over.wait(1 / args.rate):
                 break
@@ -240,7 +244,8 @@ class Run:
         """Is called once the input has ended, and the nodes still run."""
         return []
 
-    def record(self):
+    def begin(self):
+        """Returns the thread that sends the input."""
         cluster = self.cluster
         self.start(*BROKERS)
         self.prepare()
@@ -253,6 +258,10 @@ class Run:
         sender = threading.Thread(target=self.send, daemon=True)
         sender.start()
         threading.Thread(target=read, args=(model.SINKS, self.live, self.over), daemon=True).start()
+        return sender
+
+    def record(self):
+        cluster, sender = self.cluster, self.begin()
         with aimed.ledgers("relay") as records:
             try:
                 self.recover()
@@ -276,7 +285,10 @@ class Run:
         self.problems += self.further_faults()
         self.kill(*NODES)
         say("records:", {topic: len(rows) for topic, rows in log.items()})
-        return self.problems + model.faults(log, self.live, self.confirmed, tenures, lambda row: args.partitioning == "java" and row.key.endswith("7"))
+        return self.problems + self.judge(log, tenures)
+
+    def judge(self, log, tenures):
+        return model.faults(log, self.live, self.confirmed, tenures, lambda row: args.partitioning == "java" and row.key.endswith("7"))
 
 
 def home(key, partitions=4):
