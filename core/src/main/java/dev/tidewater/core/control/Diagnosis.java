@@ -56,7 +56,15 @@ final class Diagnosis {
         Gauge owner = writer.gauge;
         return stutter(owner, writer.hasCopied(), peers, standbys)
                 .or(() -> lateness(owner, peers, standbys))
-                .filter(_ -> !owner.isBackFromOneStall());
+                .filter(_ -> !owner.isBackFromOneStall() && !isStarvedLikeMost(owner, peers));
+    }
+
+    /// Starved machines take turns at being the worst, so one is slow only if it has far less of its time than most.
+    private static boolean isStarvedLikeMost(Gauge owner, Peers peers) {
+        double usual = peers.median(Figure.DENIED);
+        return usual > Relief.CROWDED
+                && Double.isFinite(usual)
+                && FAR_COSTLIER * (1 - owner.share(Gauge.SECOND, Effort::deniedUs)) > 1 - usual;
     }
 
     /// Its thread is stopped again and again. Most mild spells end within ten seconds, so those are waited out.

@@ -142,11 +142,21 @@ final class Gauge {
         return share(reports, effort -> effort.deniedUs() + effort.diskUs());
     }
 
-    /// The share of a core that its own bins have used in the last ten seconds, without the time that it was denied.
+    /// The share of a core that its own bins have asked for in the last ten seconds, without the time that it was
+    /// denied. Making up for an older backlog is no part of that.
     double work() {
         double awake = share(KEPT, effort -> effort.eventsUs() + effort.backgroundUs() + effort.standbyUs());
+        if (awake == 0) {
+            return 0;
+        }
         double running = Math.max(0, awake - share(KEPT, Effort::deniedUs));
-        return awake > 0 ? share(KEPT, effort -> effort.eventsUs() + effort.backgroundUs()) * running / awake : 0;
+        long growthMs =
+                report(0).effort().behindMs() - report(count - 1).effort().behindMs();
+        double pace = 1 - growthMs * 1e3 / sum(KEPT, report -> report.effort().spanUs());
+        return share(KEPT, effort -> effort.eventsUs() + effort.backgroundUs())
+                * running
+                / awake
+                / Math.max(LEAST_PACE, pace);
     }
 
     /// What an item of its own bins has cost it, with any wait for a core or a disk.

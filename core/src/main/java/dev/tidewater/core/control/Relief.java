@@ -35,7 +35,7 @@ final class Relief {
     /// A closing holds up the events whose timers are due. That is no overload unless it lasts for so many reports.
     private static final int CLOSING_REPORTS = 5 * Gauge.SECOND;
     /// Nor is it while the thread is denied this share of its time, as when a neighbour takes its core for a moment.
-    private static final double CROWDED = 0.2;
+    static final double CROWDED = 0.2;
 
     /// Where most threads are, any may be full for a while. One is then hot only with so many times their mean work.
     private static final double MORE_WORK = 1.3;
