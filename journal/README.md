@@ -99,6 +99,7 @@ row. *Correctness* marks a choice that was made for right results and not for sp
 | Decision | What won | What it gained by itself |
 |---|---|---|
 | [Standbys](standbys.md) | Copies that compute in spare time, and not files placed ahead. One is now the default. | On eight cores, a killed worker's keys waited 0.8 s, against 2.3 to 3.5. |
+| [Letting keys pass a cold one](strands.md) | A job with few bins numbers its sinks' output in 4,096 strands | With one bin on a disk that stalls, p99 fell from 176 to 24 ms in the quietest run. |
 | [Where a takeover's scan starts](marks.md) | At counts and digests that owners put in the ledger | Not measured alone. It makes rare checkpoints affordable. |
 | [False evictions on a starved machine](overload.md) | Time-outs that stretch, and heartbeats that the link repeats | The last two changes halved the evictions, and were no cure. |
 | [An overloaded store](slow-store.md) | Fewer and larger requests, and checkpoints that give way | Not measured alone. The longest wait fell from 103-146 s to 32-59. One queue has since replaced two of its parts. |

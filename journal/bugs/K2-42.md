@@ -1,6 +1,6 @@
 # K2-42: A large bin stalls at cold cells
 
-**Open.**
+**Open** for bins without [strands](../strands.md), and for events that those do not let pass.
 
 - **Found by** `bench M2-40g`, whose bin [stood still for 293 ms of the median second](../full-density.md#one-bin-of-40-gb).
 - **Cause.** A bin's output is in order, so one cold cell holds up all of its keys.

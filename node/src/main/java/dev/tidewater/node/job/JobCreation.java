@@ -41,6 +41,12 @@ import org.jspecify.annotations.Nullable;
 public final class JobCreation {
     private static final int LANES_PER_EXCHANGE_LANE = 8;
     private static final int MOST_EXCHANGE_LANES = 32;
+    /// For a job with fewer bins than the default. A stall of the disk then blocks few of them. See
+    /// `journal/strands.md`.
+    private static final int STRANDS = 4096;
+
+    private static final int FEWEST_UNDIVIDED_BINS = 1024;
+
     private static final int BINS_PER_EXCHANGE_BIN = 16;
 
     private JobCreation() {}
@@ -258,7 +264,13 @@ public final class JobCreation {
                 config.find(Setting.EXCHANGE_BINS).orElse(Math.max(exchangeLanes, bins / BINS_PER_EXCHANGE_BIN));
         try {
             return new JobSpec(
-                    lanes, bins, exchangeLanes, exchangeBins, Token.random().reveal(), starts);
+                            lanes,
+                            bins,
+                            exchangeLanes,
+                            exchangeBins,
+                            Token.random().reveal(),
+                            starts)
+                    .withStrands(bins < FEWEST_UNDIVIDED_BINS ? STRANDS : 0);
         } catch (IllegalArgumentException e) {
             throw new UserError(String.valueOf(e.getMessage()), e);
         }

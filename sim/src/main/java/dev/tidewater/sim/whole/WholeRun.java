@@ -23,6 +23,7 @@ import dev.tidewater.sim.fault.Operator;
 import dev.tidewater.sim.fault.Sleeps;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Trios;
+import dev.tidewater.sim.workload.Strands;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Machine;
 import dev.tidewater.sim.world.Scheduler;
@@ -126,7 +127,7 @@ public final class WholeRun {
         World world = World.of(
                 new Layout(
                         new WholeJob(0, partitioning, registry, hasExtras, adopts, service, surges::onInput).graph(),
-                        drawSpec(seed >= FIRST_WITH_SURGES ? 4 : 1)),
+                        Strands.of(drawSpec(seed >= FIRST_WITH_SURGES ? 4 : 1), seed)),
                 setup,
                 scheduler,
                 dice.split());
