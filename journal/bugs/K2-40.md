@@ -1,6 +1,6 @@
 # K2-40: A move of one large bin breaks promise 4
 
-**Open.** It was found with [K2-38](K2-38.md).
+**Open.** It was found with [K2-38](K2-38.md). [Strands](../strands.md#what-it-costs-a-hot-bins-first-handoff) make that handoff about twice as long.
 
 `bench M2-1g --seconds 10 --extra-warm-up 10` ran on 0.3.0 (83441dd) and 0.4.0 (a76f2a3f) in turn, on a machine of 32 cores that ran nothing else. Every output was checked. Latencies are p99 of scores in ms.
 
