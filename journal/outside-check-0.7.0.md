@@ -105,3 +105,39 @@ A reading of `SlowFollowers` found no way to lose a record, since Kafka still co
 The verdict holds for a pair of brokers, so a follower that keeps trailing in one partition is left out of all that it shares with that pair and leader.
 
 This check did not cover latency, a power cut, a time to live, savepoints, resizes or losses with the new features, or state of over 100 MB.
+
+## A third check, after hedges, erasures and calls
+
+A third reader did the same at about 120 events a second, on seven shared cores of a machine whose load was four to eight times its cores. Up to three clusters ran at once.
+
+| Promise | Checked by |
+|---|---|
+| Later stages get each value once and in order, although standbys hedge. | `relay/asking.py`, which pauses workers for 0.1 to 20 s, and meanwhile kills, empties or cuts off that worker, another, a broker or the leader |
+| Under the default partitioning, a key's events count in the order of their times. | The same, in which a fifth of the keys go to any partition for half of the time |
+| Each value gets one result of its call, in its key's order. Every attempt has the same id, and replays see the same answer. | The same, with a service that fails, hangs and never repeats an answer |
+| An erasure drops values, open windows and open calls at one time in each lane, and touches no other key. | The same, also in savepoints |
+| An erased key leaves the store when `erase --list` says so, and stays erased when an earlier savepoint is restored. | `relay/erasing.py`, which searches the store's bytes |
+| A difference that a hedge sends on is reported. | `relay/drifting.py` |
+| A job of 0.6.0 is upgraded one node at a time, and can then gain calls. | `relay/asking.py --old` |
+
+The model found each of ten faults that were planted in a good record, such as a lost result, a second id, and an erasure that was missed or came early.
+
+| Commit | Scene | Verdict |
+|---|---|---|
+| f6f30328 | `asking 307101`, with an upgrade, a savepoint, a restore and two resizes: 89,931 inputs, 8,886 hedges, 11,234 calls, 7 erasures | No fault. Most of those steps ran after their round's faults had ended, so later runs keep the faults up for a minute. |
+| f6f30328 | `asking 307102 --old`: 67,615 inputs, 1,878 hedges | No fault |
+| c6300588 | `asking 307105 --sick`, with one resize: 119,461 inputs, 6,252 hedges, 115 rejects, 8 erasures | No fault. Two lanes erased 22 s late while a broker was down, as the manual allows. |
+| c6300588 | `drifting 307103`, in which the standbys die, and `307104`, in which all workers do | 34 and 87 other values reached the sink. `status` named the first after 1 s, and the second stopped its bins. |
+| c6300588 | `erasing 307106` | **Two of three erasures still had copies after seven minutes,** and the list said so. The manual allows half an hour, so the script was wrong. |
+| c6300588 | `erasing 307108`, with checkpoints 25 times as often | No fault. The default's half hour is therefore not checked. |
+| c6300588 | `all-faults.py 307107 --partitioning any --rate 400` | **No verdict.** It was started with a Python that lacked librdkafka. The job recovered from both lost logs. |
+| 731645d4 | That seed again, and then seed 307111 | **No verdict.** Beside two other clusters, the first's brokers did not answer `create` in time. The second was stopped to free the cores. |
+| 731645d4 | `asking 307109 --sick`, with an upgrade and a resize: 79,151 inputs, 4,649 hedges, 71 rejects, 5 erasures | No fault |
+
+731645d4 is 59993365 before a rebase.
+
+- **A restore on another Kafka advises sending records to `JOB.answers.NAME`,** which is Tidewater's own topic. No result was wrong. This is calls-advice-1.
+- **A resize took up to four minutes** on that machine, with a few thousand items of state. The slowest had to begin again, and the others were not traced.
+- Between faults, `status` mostly listed a replica that was behind, with no broker known to be at fault. It is probably a follower that was left out as slow, but that was not checked.
+
+This check did not cover latency, placement, strands, wrong clocks, the results after a loss, erasures of a later stage's keys, or a hedge that only leaves a record out.

@@ -497,3 +497,24 @@ The reader wrote none of these changes, and read their diffs without running the
 | `OpenSendersAreAwaited` | **Tightened.** A record that is relayed after its sender has delivered must equal one that the sender has appended itself. No fault was planted for that. |
 | `Retries`, in the run with everything | **Tightened.** It no longer excuses [resend-1](bugs/resend-1.md). |
 | `CopiesAreExact` no longer sorts the staged records by incarnation | Sound, by a reader who did not write it. It now demands the log's order, which is the right one after an undone resize. Its test for a subsequence is the same. If a restore moves a key to a staged partition with a lower number, it would raise a false alarm. |
+
+## A second reading of the tests that changed with hedges, strands and erasures
+
+The reader wrote none of these changes, and read their diffs without running them.
+
+| Change | Verdict |
+|---|---|
+| `PlannerTest` follows [few readers](few-readers.md) | **Weaker, on purpose.** A light cluster may stay at 1.27 times its mean, and not 1.12, and a busy standby may take a quarter more. The bounds on a host's lanes had been dropped, and are back. |
+| `HandoffRecords` and `verify` date a handoff behind the gate | **Looser, as the new rule is.** `verify` takes any time from the lane's frontier to its stamp for a handoff at once. A planned time must still match exactly, and outputs are compared as before. |
+| `Scenario` gave seed 199 longer to settle | **Weaker, and it hid a fault:** standbys hedged for a backlog. Its author found that, and is taking the change back. |
+| `SlowWorkerTest` | It had taken the standbys from its older cases. They are back, and the former known bug must now pass, so it is stricter. |
+| `SharedFilesTest` has its load back | Stricter than its last form. It allows one more renewal of the hottest bin than its first, and has other checkpoints. |
+| The simulator's invariants count by strand | The same without strands. With them, no invariant orders the output of two strands, which is what strands give up. |
+| `PlacementTest` | As strict. Seven brokers cannot lead equal shares, and differ by at most one lane. |
+| `Accident` does not always take back the callers' progress | Sound. That topic mends itself, and still goes back at random. |
+| `OperatorsTest` expects five items and not seven | Stricter. |
+| `SchemaRegistryTest`, `OpenSendersAreAwaited`, `JsonValuesTest` and `Retries` | Strict again, or stricter. |
+| `SlowFollowersTest`, `LostSummariesTest`, `LaterPlanTest` and `GrowingCostsTest` | Stricter, by a time-out that can no longer help, or by a known bug that must now pass. |
+| `BackgroundVersionsTest`, `CrashTest`, `HarnessesTest`, `SlowSalvageTest` and `RightOutput` | As strict. |
+| `testing/run` gives six modules only the first compiler, and runs fewer at once | Every test still runs. Those modules no longer meet the optimising compiler or as much contention, but for `HarnessesTest`. |
+| `ArchitectureTest` lists the package `hedge` | As strict. |
