@@ -45,6 +45,7 @@ row. *Correctness* marks a choice that was made for right results and not for sp
 | [Handing over a range of bins](handing-over-ranges.md) | Packed cuts, and standbys' output is dropped before that of moving bins | A bin costs about 14 µs on either side, against 21 to 29. M3's worst second and length are still missed. |
 | [A move that cannot be seen](unseen-moves.md) | Workers write their files back as they go, and a ferry's follower rehearses | The slow rebalance is traced to dirty pages, and its cure is not timed. A ferry's move gave 59 to 65 ms, against 149 to 154. |
 | [Draining a tenth](draining-a-tenth.md) | Standbys with time to spare take all of a drain | Among 48 machines, half of the drained were empty in 3.8 s against 17. The last took 22 s, which misses the target. |
+| [Few readers for each lane](few-readers.md) | A lane's owners stand by for each other, and plans level a lane before they give it another owner | After a drain and its return, 400 simulated workers read 402 lanes in all, against 508. Rush hours of whole lanes were worse. |
 | [The leader's work](leaders-work.md) | Candidates for standbys in a list for each rack | Placing them for 2,000 workers took 25 cores, and takes 3.8 for 4,000. The aim of one is missed. |
 | [What a destination can carry](capacity.md) | Following is the proof, and steps that fail it are set aside | Not timed alone. |
 | [100,000 bins on a thread](many-bins.md) | Cheaper bins, and `Leeway`, a limit in time on bulk work | Not measured alone. p99 with the move fell from 79-104 ms to 46-62. [One scheduler](one-scheduler.md) replaced `Leeway`. |

@@ -64,4 +64,13 @@ A stop still counts from 20 ms, but that is now multiplied by:
 - three, for ten seconds after the worker has fetched files;
 - one more for each thirtieth of the writers that is demoted, besides the first.
 
-None of that excuses a thread that has been denied half of its last second. Only the last factor was in the runs above. The first two are tested on the model of `ControllerTest`, and have not been seen on real machines.
+None of that excuses a thread that has been denied half of its last second. Only the last factor was in the runs above. The first two are tested on the model of `ControllerTest`.
+
+### At full size
+
+One run on 400 machines had these changes (0849ce51). The drain's last handoff came after 15 s, and the rebalance's 397 steps ended within 7.9 s.
+**Demotions are still the trouble.** There were 57 in the run, some for stops of 25 ms. Fourteen further plans, reliefs and refills by the look of their steps, followed the rebalance within 40 s, and six steps were under way at the phase's end.
+In the drain's phase, 39 workers that were not drained gave up 1.9 GB, beside the drained 4.1. Each bin that leaves a drained or demoted worker needs a new standby, and so does each that it stood by for. That would about account for the 11.7 GB that were copied.
+The next step is to keep a mildly slow worker as its bins' standby, so that its demotion copies nothing. It was not built.
+
+Four living workers were evicted there, since a takeover was taken to need about 500 ms. It is now taken to need at least ten times the workers' median p99, and nobody is evicted while a quarter of the others wait for Kafka. That has run only in the simulator.

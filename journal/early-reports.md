@@ -63,3 +63,29 @@ In the third, with all four lanes tripled in turn, the new code was no better: i
 - **On a starved host it still moves bins in vain.** With a load average of 200 and faults every minute, it made 62 plans in 12 minutes for three workers at 150 events/s, and called each hot in turn. Every output was right. Time that is denied counts as load, which is the likely cause. Whether that build had the last rule above was not checked.
 
 So the autopilot stays off for new jobs.
+
+## Short turns in a surge
+
+The simulator met the targets only while a tripled lane asked for 108% of a thread. A real thread also pays for its sockets, so we gave it 137%, in events of 0.2 ms. The same symptoms as above then showed: late alerts, slow handoffs and further plans.
+A turn of costly events lasted 50 ms, and a report, a handoff and an alert each pass through several cycles. These are three simulated runs each, in ms.
+
+| Turns of fresh events | Scores' longest wait | Alerts' | The first handoffs | Plans |
+|---|---|---|---|---|
+| Up to 50 ms | 241, 281, 278 | 1,153, 897, 1,146 | 170 to 280 | 3, 2, 3 |
+| Always 4 to 8 ms | 80, 90, 96 | 101, 85, 80 | 35 to 60 | 1, 1, 1 |
+| **The same for the half second after events have filled the thread** | 96, 85, 104 | 82, 85, 86 | 40 to 60 | 2, 1, 1 |
+
+Short turns at all times failed five tests. The autopilot moved bins in closings, and beside crowds of timers a thread never rested. They were withdrawn.
+**None of this has been timed with processes,** so M5 and M6 still count as missed, and the autopilot stays off for new jobs.
+
+## Starved machines
+
+`StarvedAutopilotTest` gives each of three workers a quarter to a twelfth of a core, which changes every few seconds. The autopilot kept moving bins, since time that is denied counts as load.
+Where most threads are denied over a fifth of their time, one is now hot only if its bins ask for 1.3 times the mean work, without denied time.
+
+That passed by luck at first. A worker that made up for a backlog seemed to have more work, and the worst of the moment was demoted, which left the others uneven. Work now leaves catching up out, and there a worker is slow only with a quarter of the time that most have. Eight seeds now make no plan in 70 s.
+
+## Lost packets
+
+`DemotionTest`'s worker that loses a tenth of its packets was prompt again after 1.8 to 3.0 s for eleven of twelve starts, and after 4.6 s for one. Its delay rises and falls by chance, and a fall passed for catching up.
+For a writer that waits for the network, the trend no longer counts. That start now takes 3.5 s, and the others are unchanged.

@@ -42,7 +42,8 @@ These are one run of each in the simulator, with a worker's events taking 20% of
 | A minute later | | | 114; 9 | 62; 4 |
 
 The input's bytes were fetched 8 times at the start, since the simulator counts an owner's reader and a standby's apart. In the last minute of the 48 it was 14.7 times before, and is 9.3 now.
-The pairs in the exchange's lanes went from 48 to 98 among the 400, and now end at 44. The 400 had 40 bins each, and the 48 had 327. `FewReadersTest` and `PlannerTest` hold the rules. **No real cluster has been measured for this entry.**
+The pairs in the exchange's lanes went from 48 to 98 among the 400, and now end at 44. The 400 had 40 bins each, and the 48 had 327. `FewReadersTest` and `PlannerTest` hold the rules. 
+In one run on 400 machines (0849ce51), the median worker fetched 1.5 to 1.6 MB/s from the steady phase to the slow broker's. Pairs, as estimated from bytes, were 479 when steady, 548 in the return and up to 601 after it. That run had no control.
 
 ## What it costs
 
