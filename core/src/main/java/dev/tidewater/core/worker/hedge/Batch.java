@@ -20,6 +20,9 @@ final class Batch {
     final long fromMs;
     final long beforeMs;
 
+    /// That of its first record, or `beforeMs`.
+    private long earliestMs;
+
     private final BitSet bins = new BitSet();
     private final ByteWriter records = new ByteWriter();
     /// By bin.
@@ -29,6 +32,7 @@ final class Batch {
         this.to = to;
         this.fromMs = fromMs;
         this.beforeMs = beforeMs;
+        this.earliestMs = beforeMs;
     }
 
     /// Adds a bin, which must hold all that it has produced beyond a cut, unless it has nothing new.
@@ -41,6 +45,7 @@ final class Batch {
         long firstOrdinal = acknowledged.ordinals().get(to.channel);
         holding.held.showFrom(to.channel, firstOrdinal, output -> {
             if (output.timeMs >= unsentMs && output.timeMs < beforeMs) {
+                earliestMs = Math.min(earliestMs, output.timeMs);
                 records.putVarint(holding.number);
                 output.write(records);
                 Cut.Witness last = new Cut.Witness(to.channel, output.ordinal + 1, output.digest, output.timeMs);
@@ -51,6 +56,11 @@ final class Batch {
 
     BinSet bins() {
         return BinSet.copyOf(bins);
+    }
+
+    /// How much of the lane's time its records go back.
+    long ageMs() {
+        return beforeMs - earliestMs;
     }
 
     int bytes() {

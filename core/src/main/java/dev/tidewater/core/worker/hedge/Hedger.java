@@ -40,6 +40,9 @@ public final class Hedger {
     /// One that is further behind has done more than wait out a closing, so its events are not hurried either.
     private static final long HURRIED_MS = 750;
 
+    /// Older records are a backlog. Receivers would have to read it twice, which can cost more than the hedge saves.
+    private static final long BACKLOG_MS = 2_000;
+
     private record Step(Hedged claim, List<Batch> batches) {}
 
     /// A span becomes a fact once the barrier has passed.
@@ -193,7 +196,7 @@ public final class Hedger {
             if (holding.agreement() == Agreement.AGREES && holding.holdsAllAfter(marked)) {
                 batch.add(holding, marked);
             }
-            if (batch.bytes() > channel.allowedBytes(nowMs)) {
+            if (batch.bytes() > channel.allowedBytes(nowMs) || batch.ageMs() > BACKLOG_MS) {
                 channel.onTooMuch(nowMs);
                 return Optional.empty();
             }
