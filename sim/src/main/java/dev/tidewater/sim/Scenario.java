@@ -169,10 +169,10 @@ public record Scenario(
 
     /// What the log itself needs for each output, where that counts, and otherwise 0. A hot key's join gives thousands
     /// of pairs a second, and the smallest batches carry two hundred, so no engine could settle in the usual time.
-    /// Nor could one with any job whose input alone is more than such batches carry through an exchange.
     long logNsPerOutput() {
         boolean outrunsLog = workload instanceof Traffic traffic
-                && traffic.perSecond() > (traffic.layout().graph().name().equals(OperatorsJob.NAME) ? 30 : 300)
+                && traffic.layout().graph().name().equals(OperatorsJob.NAME)
+                && traffic.perSecond() > 30
                 && setup.batchRecords() < 20;
         return outrunsLog ? 2L * setup.delayUs() * US / setup.batchRecords() : 0;
     }
