@@ -27,6 +27,7 @@ An owner is late by what other writers have reported, so an idle lane or a wrong
 | The standby must have been ahead one call earlier | If the lane's broker is slow, it is as late as the owner. |
 | About 32 calls for each exchange in 20 ms, the latest owners first | The first version shared 64 among all exchanges. By reading, the windows' exchange then took them all in each closing. |
 | A step has 32 KiB, and 1 KiB more for each millisecond of lateness | A standby sends windows' records one by one, where their owner sends totals. |
+| No record may be over 2 s old | In seed 199, two stages read their backlogs at the 290 records a second that its log allows, and 13,678 were hedged repeats. We first blamed the seed's limit of time. This guard came after the timings below. |
 | Its own appends to that exchange must take under 100 ms | The first version hedged into a slow exchange, and a scene of `DemotionTest` then saw a needless eviction. |
 
 **Closings.** The first version sent nothing past a closing until the standby had finished it, and standbys wait out its first half second. Now a standby that is called for a channel of events alone lets events pass its windows.
@@ -86,4 +87,4 @@ After an accepted loss, a successor's scan also passes over hedged records.
 The first version passed 60 seeds with late owners, most with inputs that fail on one copy, 40 with losses and six whole runs. Of 80 seeds with hedging in closings, two failed, on a count of standbys that placement had wrong then.
 
 `sim/mutate 40 4 Hedge: 900000000` found only four of the first eleven planted faults. `HedgedCopiesTest` has scenes for the races with a rejection, which are four of the others, but those faults were not run against it.
-Nothing is known to catch the three about when a standby's report counts.
+`RelayedRecordsTest` likewise has two of the three about when a standby's report counts. Nothing tests that the report waits for records that went straight to the log.
