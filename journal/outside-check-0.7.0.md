@@ -133,11 +133,12 @@ The model found each of ten faults that were planted in a good record, such as a
 | c6300588 | `all-faults.py 307107 --partitioning any --rate 400` | **No verdict.** It was started with a Python that lacked librdkafka. The job recovered from both lost logs. |
 | 731645d4 | That seed again, and then seed 307111 | **No verdict.** Beside two other clusters, the first's brokers did not answer `create` in time. The second was stopped to free the cores. |
 | 731645d4 | `asking 307109 --sick`, with an upgrade and a resize: 79,151 inputs, 4,649 hedges, 71 rejects, 5 erasures | No fault |
+| b3bddc35 | `asking 307110 --sick`, with strands, 80 kB for each key and 256m for each worker: 111,834 inputs, 31 rejects, 4 erasures and a resize | No fault in the other stages' results or ordinals. It was cut short, so its calls, savepoint, tenures and acknowledgements were not judged. |
 
-731645d4 is 59993365 before a rebase.
+731645d4 is 59993365 before a rebase, and b3bddc35 is a draft that gives new jobs strands.
 
 - **A restore on another Kafka advises sending records to `JOB.answers.NAME`,** which is Tidewater's own topic. No result was wrong. This is calls-advice-1.
-- **A resize took up to four minutes** on that machine, with a few thousand items of state. The slowest had to begin again, and the others were not traced.
+- **A resize took up to five and a half minutes** on that machine, with a few thousand items of state. One had to begin again, and one kept missing its agreed time. The others were not traced.
 - Between faults, `status` mostly listed a replica that was behind, with no broker known to be at fault. It is probably a follower that was left out as slow, but that was not checked.
 
-This check did not cover latency, placement, strands, wrong clocks, the results after a loss, erasures of a later stage's keys, or a hedge that only leaves a record out.
+This check did not cover latency, placement, wrong clocks, the results after a loss, erasures of a later stage's keys, or a hedge that only leaves a record out.

@@ -506,7 +506,7 @@ The reader wrote none of these changes, and read their diffs without running the
 |---|---|
 | `PlannerTest` follows [few readers](few-readers.md) | **Weaker, on purpose.** A light cluster may stay at 1.27 times its mean, and not 1.12, and a busy standby may take a quarter more. The bounds on a host's lanes had been dropped, and are back. |
 | `HandoffRecords` and `verify` date a handoff behind the gate | **Looser, as the new rule is.** `verify` takes any time from the lane's frontier to its stamp for a handoff at once. A planned time must still match exactly, and outputs are compared as before. |
-| `Scenario` gave seed 199 longer to settle | **Weaker, and it hid a fault:** standbys hedged for a backlog. Its author found that, and is taking the change back. |
+| `Scenario` gave seed 199 longer to settle | **Weaker, and it hid a fault:** standbys hedged for a backlog. Its author found that, and took the change back. |
 | `SlowWorkerTest` | It had taken the standbys from its older cases. They are back, and the former known bug must now pass, so it is stricter. |
 | `SharedFilesTest` has its load back | Stricter than its last form. It allows one more renewal of the hottest bin than its first, and has other checkpoints. |
 | The simulator's invariants count by strand | The same without strands. With them, no invariant orders the output of two strands, which is what strands give up. |
