@@ -36,13 +36,15 @@ public final class ErasureNotes {
 
     /// Those that have come at a savepoint's time or later, oldest first.
     ///
-    /// @param former the savepoint's job, if it has one
+    /// @param former the savepoint's job, if it has one. That of a table's savepoint has no store
     static List<Erasure> since(
             long timeMs, CheckpointStore savepoint, @Nullable JobRecord former, Consumer<String> progress)
             throws IOException {
         return Stream.concat(
                         read(savepoint, timeMs).stream(),
-                        former == null ? Stream.empty() : inStoreOf(former, timeMs, progress))
+                        former == null || former.store().isEmpty()
+                                ? Stream.empty()
+                                : inStoreOf(former, timeMs, progress))
                 .map(Note::erasure)
                 .distinct()
                 .sorted(Comparator.comparingLong(Erasure::timeMs))
