@@ -72,3 +72,7 @@ Brokers served 132,000 requests a second, where the aim is 80,000, and an append
 
 **A slow broker now gives back what it took over,** even to a broker that was slow a moment ago. That would have left it a third of its load at once. A partition that is at home has nowhere to go back to, so leaders cannot circle.
 Letting any recovering broker succeed was the other option, and is what made 0.6.0 circle. Only `LeaderPlanTest` has shown the new rule so far, and it has not been timed.
+
+**Standbys now [hedge](hedging.md) while windows close,** which that build could not. Whether it shortens the alerts' wait at this size is not known, and that entry has three suspects for it.
+
+**A takeover is now assumed to take at least ten times the median p99,** and no slow worker is evicted while a quarter of the others wait for Kafka. That has run only in the simulator.
