@@ -29,8 +29,23 @@ All 27 seeds that were tried gave the same 308,074 lines. Fourteen were runs wit
 
 ## The cycle
 
-By `jdeps`, 41 of the 113 edges among the packages of `core` lie within one cycle of `bridge`, `ledger`, `log`, `logbook`, `model`, `resize`, `savepoint`, `state`, `table` and `wire`.
-A feature's package holds both its machinery and the values that job records and ledgers store for it. Those values no longer name the machinery, so moving classes is all that is left to do.
+By `jdeps`, 41 of the 113 edges among the packages of `core` lay within one cycle of `bridge`, `ledger`, `log`, `logbook`, `model`, `resize`, `savepoint`, `state`, `table` and `wire`.
+Now none does, and `ArchitectureTest` fails for a package that is missing from its order, or that uses a later one. Four seeds gave the same story before and after the classes moved.
+
+The cause was nearly always the same: a feature's package held both its machinery and the values that job records and ledgers store for it.
+
+| Edge | Remedy |
+|---|---|
+| `log` to `model` | `Clock`, `Moment`, `KeyHash` and `BinSet` went to the new `base`. |
+| `model` and `ledger` to `resize` and `savepoint` | What a job's record holds went to `model`, with `Splice`. What only a ledger holds went to `ledger`. |
+| `ledger` and `resize` to `bridge` | `Progress` and its values went to the new `progress`, once they named no ferry and no layout. `FerryFence` went to `wire`, and `ForwardingReader` to `log`. |
+| `resize` to `ledger`, in `Predecessor` | `Rewind` is a record of `model`, and `InheritedRewinds` converts. |
+| `savepoint` to `logbook`, `bridge` and `resize` | `Handover` and its helpers went to the new `restore`. |
+
+Putting `model` below `log` would have saved the package `base`. But `Layout` and `LaneLogs` ask a `Log` for partitions, and `KeyDigests` reads a `Slice`.
+
+The order does not make the kernel ignorant of features. `model` and `ledger` still name their stored values, as they must while one job record and one summary hold them all.
+`calls` and `adoption` come after `worker`, whose `AckBarrier` and `EvictionCheck` they use.
 
 ## Why `api` keeps its inner packages
 

@@ -1,5 +1,5 @@
 import java.util.List;
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.state.io.SystemClock;
 import java.util.TreeMap;
 import dev.tidewater.state.format.Range;

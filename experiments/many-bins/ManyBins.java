@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator;
 
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.api.Flow;
 import dev.tidewater.core.coordinator.frontier.*;
 import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;

@@ -3,9 +3,9 @@ package dev.tidewater.cli;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.History.Ending;
 import dev.tidewater.core.ledger.History.Span;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.node.Operator;
 import dev.tidewater.node.config.Values;
 import java.util.ArrayList;

@@ -2,8 +2,8 @@ package dev.tidewater.cli;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.view.StatusView;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.node.Operator;
 import dev.tidewater.node.config.Values;
 import org.jspecify.annotations.Nullable;

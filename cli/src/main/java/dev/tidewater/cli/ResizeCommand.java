@@ -1,10 +1,10 @@
 package dev.tidewater.cli;
 
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
+import dev.tidewater.core.model.Sizes;
 import dev.tidewater.core.model.UsersText;
 import dev.tidewater.core.resize.Pause;
 import dev.tidewater.core.resize.ResizeRun;
-import dev.tidewater.core.resize.Sizes;
 import dev.tidewater.node.Operator;
 import dev.tidewater.node.ResizeCalls;
 import dev.tidewater.node.config.Values;

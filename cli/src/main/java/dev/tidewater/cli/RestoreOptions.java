@@ -2,7 +2,7 @@ package dev.tidewater.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.tidewater.core.savepoint.Allowances;
+import dev.tidewater.core.restore.Allowances;
 import dev.tidewater.node.job.Consent;
 import dev.tidewater.node.job.RestoreRequest;
 import dev.tidewater.tools.Shard;

@@ -3,10 +3,10 @@ package dev.tidewater.cli;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tidewater.core.coordinator.view.SavepointsView;
+import dev.tidewater.core.model.SavepointSchedule;
 import dev.tidewater.core.model.UsersText;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.core.savepoint.SavepointRun;
-import dev.tidewater.core.savepoint.SavepointSchedule;
 import dev.tidewater.node.config.Values;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -11,6 +11,7 @@ import com.tngtech.archunit.core.domain.Dependency;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaModifier;
+import com.tngtech.archunit.core.domain.JavaPackage;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import dev.tidewater.api.Codecs;
@@ -55,6 +56,20 @@ class ArchitectureTest {
                 .dependOnClassesThat(
                         resideInAnyPackage("dev.tidewater..").and(DescribedPredicate.not(resideInAnyPackage(allowed))))
                 .check(CLASSES);
+    }
+
+    /// The first line is the kernel, the second has the features, and the third has what runs them.
+    @Test
+    void aPackageOfTheCoreUsesOnlyEarlierOnes() {
+        List<String> parts = List.of("""
+                base log progress model wire state bin ledger message plan control
+                schema bridge table savepoint resize logbook restore
+                input translation migration worker adoption calls coordinator
+                """.split("\\s+"));
+        assertThat(CLASSES.getPackage("dev.tidewater.core").getSubpackages())
+                .extracting(JavaPackage::getRelativeName)
+                .containsExactlyInAnyOrderElementsOf(parts);
+        checkOrder("core", parts);
     }
 
     /// Each part of the coordinator may use only parts that come before it. The classes at its top wire them together.
@@ -104,20 +119,24 @@ class ArchitectureTest {
     void aPartOfTheWorkerUsesOnlyEarlierOnes() {
         List<String> parts = List.of(
                 "schedule output context holding cursor checkpoint tenure reject combine hedge lane report".split(" "));
-        for (int i = 0; i < parts.size(); i++) {
-            checkPart("core.worker", parts.get(i), String.join(" ", parts.subList(0, i + 1)));
-        }
+        checkOrder("core.worker", parts);
     }
 
     /// Bins only compute. What losses, resizes, bridges and savepoints mean for a record is decided in `core.input`.
     @Test
     void aBinKnowsNoFeature() {
-        checkPart("core", "bin", "model log wire state");
+        checkPart("core", "bin", "base model log wire state");
     }
 
     @Test
     void theInputKnowsNoWorker() {
-        checkPart("core", "input", "bin model log wire state ledger bridge resize savepoint");
+        checkPart("core", "input", "base bin model log wire state ledger bridge");
+    }
+
+    private static void checkOrder(String whole, List<String> parts) {
+        for (int i = 0; i < parts.size(); i++) {
+            checkPart(whole, parts.get(i), String.join(" ", parts.subList(0, i + 1)));
+        }
     }
 
     /// Each of `others` is a part, or a single class of one.

@@ -1,6 +1,6 @@
 package dev.tidewater.kafka;
 
-import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.base.Clock;
 
 /// The time of the current pass over a log's work, and the earliest time at which some of that work asked for
 /// another pass. Times count from the log's opening, so that 0 is always in the past.

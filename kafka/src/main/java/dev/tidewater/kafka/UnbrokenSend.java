@@ -1,8 +1,8 @@
 package dev.tidewater.kafka;
 
+import dev.tidewater.core.base.Clock;
+import dev.tidewater.core.base.Moment;
 import dev.tidewater.core.log.Lease;
-import dev.tidewater.core.model.Clock;
-import dev.tidewater.core.model.Moment;
 import java.io.IOException;
 import org.apache.kafka.common.network.Send;
 import org.apache.kafka.common.network.TransferableChannel;

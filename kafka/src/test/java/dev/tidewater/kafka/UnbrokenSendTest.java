@@ -3,8 +3,8 @@ package dev.tidewater.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.log.Lease;
-import dev.tidewater.core.model.Clock;
 import java.io.IOException;
 import org.apache.kafka.common.network.Send;
 import org.apache.kafka.common.network.TransferableChannel;

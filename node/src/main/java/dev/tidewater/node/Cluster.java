@@ -1,9 +1,9 @@
 package dev.tidewater.node;
 
 import dev.tidewater.api.graph.Graph;
+import dev.tidewater.core.ledger.SaveOrder;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Layout;
-import dev.tidewater.core.savepoint.SaveOrder;
 import dev.tidewater.core.schema.SchemaFact;
 import dev.tidewater.core.schema.SchemaWant;
 import dev.tidewater.kafka.KafkaConfig;

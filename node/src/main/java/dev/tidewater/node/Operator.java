@@ -3,6 +3,7 @@ package dev.tidewater.node;
 import static dev.tidewater.node.http.Request.get;
 import static dev.tidewater.node.http.Request.post;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.view.ErasureView;
 import dev.tidewater.core.coordinator.view.KeyView;
@@ -15,7 +16,6 @@ import dev.tidewater.core.coordinator.view.TopView;
 import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.logbook.Loss;
 import dev.tidewater.core.logbook.OutputCount;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.plan.Daily;
 import dev.tidewater.core.plan.Plan;

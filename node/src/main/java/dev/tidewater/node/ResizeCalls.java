@@ -3,9 +3,9 @@ package dev.tidewater.node;
 import static dev.tidewater.node.http.Request.get;
 import static dev.tidewater.node.http.Request.post;
 
+import dev.tidewater.core.model.Sizes;
 import dev.tidewater.core.model.UsersText;
 import dev.tidewater.core.resize.ResizeRun;
-import dev.tidewater.core.resize.Sizes;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.http.ApiClient;
 import java.time.Duration;

@@ -1,9 +1,9 @@
 package dev.tidewater.node;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.node.link.FrontierFrames;
 import dev.tidewater.node.worker.DrillGround;

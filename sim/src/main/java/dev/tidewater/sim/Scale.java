@@ -3,7 +3,7 @@ package dev.tidewater.sim;
 import static dev.tidewater.sim.world.Scheduler.SECOND;
 
 import dev.tidewater.api.Flow;
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Layout;

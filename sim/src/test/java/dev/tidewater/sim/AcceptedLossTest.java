@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.log.Slice;
@@ -12,7 +13,6 @@ import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Loss;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.sim.cluster.Node;

@@ -14,7 +14,7 @@ import dev.tidewater.api.Windows;
 import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.log.FenceMemory;
 import dev.tidewater.core.model.LaneId;
-import dev.tidewater.core.savepoint.Allowances;
+import dev.tidewater.core.restore.Allowances;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.world.Scheduler;
 import dev.tidewater.testing.KnownBug;

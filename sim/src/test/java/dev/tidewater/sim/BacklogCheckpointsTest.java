@@ -4,11 +4,11 @@ import static dev.tidewater.sim.world.Scheduler.MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.Tenure;
-import dev.tidewater.core.model.BinSet;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;

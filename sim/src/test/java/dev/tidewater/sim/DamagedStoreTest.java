@@ -5,10 +5,10 @@ import static dev.tidewater.sim.world.Scheduler.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.ledger.Tenure;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Janitor;

@@ -2,10 +2,10 @@ package dev.tidewater.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.ledger.LaneLedger;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.sim.cluster.Janitor;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;

@@ -6,12 +6,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.view.ControlView;
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.coordinator.view.StatusView;
-import dev.tidewater.core.model.BinSet;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.sim.LoadedScene.Extra;
 import dev.tidewater.sim.LoadedScene.Load;
 import dev.tidewater.sim.cluster.Node;

@@ -18,7 +18,7 @@ import dev.tidewater.core.logbook.OutputCount;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
-import dev.tidewater.core.resize.Sizes;
+import dev.tidewater.core.model.Sizes;
 import dev.tidewater.core.savepoint.SavepointRun;
 import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.sim.cluster.Cluster;

@@ -6,13 +6,13 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Flow;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Mark;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.LaneLogs;

@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.coordinator.losses.Recovery.KeepState;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.Formats;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Migration;
 import dev.tidewater.core.wire.Block;

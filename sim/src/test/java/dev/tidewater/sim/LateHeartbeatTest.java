@@ -3,8 +3,8 @@ package dev.tidewater.sim;
 import static dev.tidewater.sim.world.Scheduler.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.planning.Start;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import org.junit.jupiter.api.Test;

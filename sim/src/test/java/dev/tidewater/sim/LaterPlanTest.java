@@ -3,9 +3,9 @@ package dev.tidewater.sim;
 import static dev.tidewater.sim.world.Scheduler.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.ledger.Tenure;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.sim.LoadedScene.Extra;
 import dev.tidewater.sim.LoadedScene.Load;
 import dev.tidewater.sim.cluster.Setup;

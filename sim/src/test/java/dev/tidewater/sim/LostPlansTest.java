@@ -2,9 +2,9 @@ package dev.tidewater.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.ledger.Tenure;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.log.SimPartition;
 import org.junit.jupiter.api.AfterEach;

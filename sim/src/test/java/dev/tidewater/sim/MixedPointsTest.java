@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.logbook.RestorePoint;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.sim.cluster.Janitor;
 import dev.tidewater.sim.cluster.Setup;

@@ -4,10 +4,10 @@ import static dev.tidewater.sim.world.Scheduler.MS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.Tenure;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import java.util.stream.IntStream;

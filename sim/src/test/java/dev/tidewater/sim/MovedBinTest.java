@@ -2,11 +2,11 @@ package dev.tidewater.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.Tenure;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.sim.cluster.Janitor;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.cluster.WorkerNode;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.BridgeTime;
 import dev.tidewater.core.model.JobVersion;
-import dev.tidewater.core.savepoint.Allowances;
+import dev.tidewater.core.restore.Allowances;
 import dev.tidewater.sim.world.Scheduler;
 import dev.tidewater.state.savepoint.Savepoint;
 import java.io.IOException;

@@ -4,15 +4,15 @@ import static dev.tidewater.sim.Shop.TEXT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.BridgeTime;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.plan.Step;
-import dev.tidewater.core.savepoint.Allowances;
+import dev.tidewater.core.restore.Allowances;
 import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;

@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.guard.Guard;
 import dev.tidewater.api.guard.Hang;
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.coordinator.view.StuckView;
 import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.cluster.WorkerNode;

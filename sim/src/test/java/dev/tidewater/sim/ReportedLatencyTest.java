@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.core.coordinator.view.LatencySample;
 import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.resize.Sizes;
+import dev.tidewater.core.model.Sizes;
 import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Resizer;

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.GraphChange;
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.message.CoordinatorMessage.Directions;
 import dev.tidewater.core.model.JobVersion;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.Layout;
-import dev.tidewater.core.savepoint.Allowances;
+import dev.tidewater.core.restore.Allowances;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.log.SimPartition;

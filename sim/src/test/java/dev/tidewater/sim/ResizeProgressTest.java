@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.Partitioning;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.planning.Start;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
+import dev.tidewater.core.model.Sizes;
 import dev.tidewater.core.resize.Pause;
-import dev.tidewater.core.resize.Sizes;
 import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Resizer;
 import dev.tidewater.sim.cluster.Setup;

@@ -2,10 +2,10 @@ package dev.tidewater.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.ledger.Tenure;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.plan.Step;
 import dev.tidewater.sim.cluster.Setup;
 import java.util.List;

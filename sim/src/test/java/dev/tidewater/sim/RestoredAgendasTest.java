@@ -4,7 +4,7 @@ import static dev.tidewater.sim.Shop.TEXT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.BridgeTime;
-import dev.tidewater.core.savepoint.Allowances;
+import dev.tidewater.core.restore.Allowances;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.coordinator.losses.Recovery;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
-import dev.tidewater.core.resize.Sizes;
+import dev.tidewater.core.model.Sizes;
 import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Resizer;

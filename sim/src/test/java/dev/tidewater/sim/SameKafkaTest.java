@@ -11,7 +11,7 @@ import dev.tidewater.api.Partitioning;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.Formats;
-import dev.tidewater.core.savepoint.Allowances;
+import dev.tidewater.core.restore.Allowances;
 import dev.tidewater.core.savepoint.SavepointRun;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.log.Stored;

@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.tidewater.core.coordinator.losses.Recovery;
+import dev.tidewater.core.ledger.Share;
 import dev.tidewater.core.savepoint.Item;
 import dev.tidewater.core.savepoint.SavepointRun;
 import dev.tidewater.core.savepoint.SavepointRun.State;
-import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.fault.Archivist;

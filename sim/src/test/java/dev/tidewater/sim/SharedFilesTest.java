@@ -4,10 +4,10 @@ import static dev.tidewater.sim.world.Scheduler.MS;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerRecord;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.sim.cluster.Janitor;
 import dev.tidewater.sim.cluster.Setup;

@@ -6,10 +6,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.ledger.History;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.plan.Step;
 import dev.tidewater.sim.LoadedScene.Extra;
 import dev.tidewater.sim.LoadedScene.Load;

@@ -4,10 +4,10 @@ import static dev.tidewater.sim.world.Scheduler.MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.sim.LoadedScene.Extra;
 import dev.tidewater.sim.LoadedScene.Load;
 import dev.tidewater.sim.cluster.Node;

@@ -6,9 +6,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Formats;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.sim.cluster.Setup;

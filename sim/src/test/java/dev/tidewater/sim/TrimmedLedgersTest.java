@@ -4,12 +4,12 @@ import static dev.tidewater.sim.world.Scheduler.SECOND;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;

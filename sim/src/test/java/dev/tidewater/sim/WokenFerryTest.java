@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.bridge.Copies;
-import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.log.Appender;
@@ -18,6 +17,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Migration;
 import dev.tidewater.core.model.Topic;
+import dev.tidewater.core.progress.Progress;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;

@@ -1,6 +1,6 @@
 package dev.tidewater.state;
 
-import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.state.io.Scheduler;
 import dev.tidewater.state.io.Scheduler.Pool;
 import java.util.Comparator;

@@ -3,7 +3,7 @@ package dev.tidewater.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.Retained;

@@ -3,6 +3,7 @@ package dev.tidewater.state;
 import static dev.tidewater.state.Driver.LANE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.retention.LanePoint;
 import dev.tidewater.core.coordinator.retention.Proof;
 import dev.tidewater.core.coordinator.retention.RecoveryNeeds;
@@ -10,7 +11,6 @@ import dev.tidewater.core.coordinator.retention.Swept;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Reserve;
 import dev.tidewater.core.logbook.PointId;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.state.CheckpointId;

@@ -2,8 +2,8 @@ package dev.tidewater.state;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.state.BinState.Lookup;
 import dev.tidewater.core.state.CheckpointId;

@@ -2,6 +2,7 @@ package dev.tidewater.core.adoption;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogReader;
@@ -10,7 +11,6 @@ import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.TrimmedException;
 import dev.tidewater.core.model.AdoptedSink;
-import dev.tidewater.core.model.KeyHash;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

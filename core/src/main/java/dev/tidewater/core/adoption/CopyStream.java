@@ -3,6 +3,7 @@ package dev.tidewater.core.adoption;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.graph.Adoption;
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.Landmark;
@@ -12,7 +13,6 @@ import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.AdoptedSink;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.core.worker.output.AckBarrier;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.tidewater.core.adoption;
 
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.LogRecord;
-import dev.tidewater.core.model.KeyHash;
 
 /// Sums up some staged records of rising offsets, or their copies.
 final class Prints {

@@ -1,11 +1,11 @@
 package dev.tidewater.core.adoption;
 
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.AdoptedSink;
-import dev.tidewater.core.model.Clock;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;

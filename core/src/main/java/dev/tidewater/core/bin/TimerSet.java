@@ -1,7 +1,7 @@
 package dev.tidewater.core.bin;
 
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.model.KeyHash;
 import java.util.Arrays;
 
 /// Tells whether a timer is among those on a [Shelf].

@@ -1,9 +1,9 @@
 package dev.tidewater.core.bin;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.bin.WindowTable.Window;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.wire.ByteReader;
 import java.util.HashSet;

@@ -3,9 +3,9 @@ package dev.tidewater.core.bin;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.bin.WindowTable.Window;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.wire.ByteReader;
 import java.util.ArrayList;
 import java.util.List;

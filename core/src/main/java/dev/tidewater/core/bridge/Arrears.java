@@ -3,6 +3,7 @@ package dev.tidewater.core.bridge;
 import static dev.tidewater.core.bridge.Ferry.RETRY_MS;
 import static dev.tidewater.core.wire.SourceTime.SKEW_MS;
 
+import dev.tidewater.core.progress.Progress;
 import java.util.ArrayDeque;
 import java.util.Deque;
 

@@ -7,6 +7,8 @@ import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.TrimmedException;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.progress.ArrivalPlace;
+import dev.tidewater.core.progress.Progress;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.RollbackHeader;
 import dev.tidewater.core.wire.Signer;

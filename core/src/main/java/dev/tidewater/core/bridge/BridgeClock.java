@@ -8,6 +8,8 @@ import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.model.SourceOrder;
+import dev.tidewater.core.progress.LateRecords;
+import dev.tidewater.core.progress.Progress;
 import dev.tidewater.core.wire.Origin.Timing;
 import dev.tidewater.core.wire.SourceTime;
 import java.util.Map;

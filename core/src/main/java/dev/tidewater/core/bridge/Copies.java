@@ -3,13 +3,13 @@ package dev.tidewater.core.bridge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.graph.Graph;
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.Migration;
 import dev.tidewater.core.model.Restoration;
 import dev.tidewater.core.model.Stage;

@@ -7,6 +7,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Reuse;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.progress.Progress;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

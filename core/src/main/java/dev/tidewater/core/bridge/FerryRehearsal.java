@@ -4,6 +4,7 @@ import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.core.progress.Progress;
 import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;

@@ -8,8 +8,8 @@ import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
 import dev.tidewater.core.model.Reuse;
+import dev.tidewater.core.model.Splice;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.resize.Splice;
 import dev.tidewater.core.wire.Control;
 import java.util.List;
 

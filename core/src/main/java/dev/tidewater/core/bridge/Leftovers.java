@@ -3,10 +3,10 @@ package dev.tidewater.core.bridge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.graph.Rules;
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.wire.ByteReader;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;

@@ -1,11 +1,13 @@
 package dev.tidewater.core.bridge;
 
 import dev.tidewater.core.log.Cleanup;
+import dev.tidewater.core.log.ForwardingReader;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.TrimmedException;
+import dev.tidewater.core.progress.Gap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,8 @@
 package dev.tidewater.core.bridge;
 
+import dev.tidewater.core.log.ForwardingReader;
 import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.progress.Salvage;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -2,6 +2,7 @@ package dev.tidewater.core.bridge;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tidewater.core.log.ForwardingReader;
 import dev.tidewater.core.log.ForwardingRecord;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;

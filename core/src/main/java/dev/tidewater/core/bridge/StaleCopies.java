@@ -12,6 +12,7 @@ import dev.tidewater.core.log.TrimmedException;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Reuse;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.progress.Salvage;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;
 import java.util.ArrayList;

@@ -7,6 +7,7 @@ import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Topic;
+import dev.tidewater.core.progress.Salvage;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.RollbackHeader;
 import java.util.Arrays;

@@ -7,6 +7,7 @@ import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Reuse;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.progress.Salvage;
 import dev.tidewater.core.wire.Signer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

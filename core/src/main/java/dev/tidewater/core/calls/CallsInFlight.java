@@ -3,7 +3,7 @@ package dev.tidewater.core.calls;
 import dev.tidewater.api.graph.CallMessage.Ending;
 import dev.tidewater.api.graph.CallMessage.Request;
 import dev.tidewater.api.graph.Callee;
-import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.base.Clock;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

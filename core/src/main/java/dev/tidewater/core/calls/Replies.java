@@ -2,11 +2,11 @@ package dev.tidewater.core.calls;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.graph.CallMessage;
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.worker.output.AckBarrier;
 import java.util.stream.IntStream;
 

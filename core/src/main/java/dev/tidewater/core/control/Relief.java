@@ -2,8 +2,8 @@ package dev.tidewater.core.control;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.message.Effort;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.plan.Slot;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.tidewater.core.control;
 
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.plan.Slot;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.tidewater.core.control;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.control.Fleet.OwnedBin;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.plan.Slot;
 import java.util.ArrayList;

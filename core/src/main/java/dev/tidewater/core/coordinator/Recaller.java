@@ -1,11 +1,11 @@
 package dev.tidewater.core.coordinator;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.retention.StoreHealth;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.logbook.Logbook;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
 import java.util.Comparator;

@@ -9,7 +9,7 @@ import dev.tidewater.core.bin.LaneEvent;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.resize.Splice;
+import dev.tidewater.core.model.Splice;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

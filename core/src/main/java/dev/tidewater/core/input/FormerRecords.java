@@ -8,8 +8,8 @@ import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Reuse;
+import dev.tidewater.core.model.Splice;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.resize.Splice;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;
 

@@ -10,7 +10,7 @@ import dev.tidewater.core.bin.LaneEvent;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.LaneId;
-import dev.tidewater.core.resize.Splice;
+import dev.tidewater.core.model.Splice;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;
 import java.util.function.Consumer;

@@ -16,9 +16,9 @@ import dev.tidewater.core.bridge.Copies;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.RejectReason;
+import dev.tidewater.core.model.Splice;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Topic;
-import dev.tidewater.core.resize.Splice;
 import dev.tidewater.core.wire.ExchangeValue;
 import dev.tidewater.core.wire.Origin;
 

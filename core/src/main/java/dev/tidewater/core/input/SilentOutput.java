@@ -2,8 +2,8 @@ package dev.tidewater.core.input;
 
 import dev.tidewater.core.bin.OutputFilter;
 import dev.tidewater.core.model.Channel;
+import dev.tidewater.core.model.Splice;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.resize.Splice;
 
 /// Leaves out what an earlier layout of a resized job sends. Exchanges are new in each layout, and so get everything.
 record SilentOutput(Stage stage, Splice splice) implements OutputFilter {

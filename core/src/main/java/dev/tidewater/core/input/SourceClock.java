@@ -1,10 +1,10 @@
 package dev.tidewater.core.input;
 
-import dev.tidewater.core.bridge.FerryFence;
 import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.model.SourceOrder.Mode;
 import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.FerryFence;
 
 /// What a record of a source does to its lane's [SourceOrder] and time. A record that is resumed gets the same
 /// answers, although the time may have moved.

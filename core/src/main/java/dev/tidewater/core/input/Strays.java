@@ -6,9 +6,9 @@ import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.model.Arrivals;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Resizing;
+import dev.tidewater.core.model.Splice;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.resize.Resizing;
-import dev.tidewater.core.resize.Splice;
 import dev.tidewater.core.wire.Origin;
 import org.jspecify.annotations.Nullable;
 

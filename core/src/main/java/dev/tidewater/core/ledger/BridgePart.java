@@ -2,11 +2,11 @@ package dev.tidewater.core.ledger;
 
 import static dev.tidewater.core.ledger.LaneLedger.Verdict.notedIf;
 
-import dev.tidewater.core.bridge.FerryFence;
-import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.ledger.LaneLedger.Snapshot;
 import dev.tidewater.core.ledger.LaneLedger.Verdict;
 import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.core.progress.Progress;
+import dev.tidewater.core.wire.FerryFence;
 import java.util.Objects;
 
 /// The part of a [LaneLedger] that says how far a bridge has copied the partitions that the lane merges.

@@ -1,6 +1,6 @@
 package dev.tidewater.core.ledger;
 
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;

@@ -1,6 +1,6 @@
 package dev.tidewater.core.ledger;
 
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.model.Formats;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,11 +1,11 @@
 package dev.tidewater.core.ledger;
 
 import dev.tidewater.api.guard.InputId;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.LedgerRecord.Assign;
 import dev.tidewater.core.ledger.LedgerRecord.Fenced;
 import dev.tidewater.core.ledger.LedgerRecord.Released;
 import dev.tidewater.core.ledger.LedgerRecord.Scanned;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;

@@ -2,10 +2,10 @@ package dev.tidewater.core.ledger;
 
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Predecessor;
+import dev.tidewater.core.model.Predecessor.Past;
 import dev.tidewater.core.model.Rewind;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.resize.Predecessor;
-import dev.tidewater.core.resize.Predecessor.Past;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -2,7 +2,7 @@ package dev.tidewater.core.ledger;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.model.Series;
 import dev.tidewater.core.model.Stage;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package dev.tidewater.core.ledger;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.LaneLedger.Snapshot;
 import dev.tidewater.core.ledger.LaneLedger.Verdict;
 import dev.tidewater.core.ledger.LedgerRecord.Fenced;
 import dev.tidewater.core.ledger.LedgerRecord.Released;
 import dev.tidewater.core.ledger.LedgerRecord.Scanned;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Stage;
 import java.util.Collections;
 import java.util.List;

@@ -5,8 +5,8 @@ import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
-import dev.tidewater.core.resize.Resizing;
-import dev.tidewater.core.resize.Takeover;
+import dev.tidewater.core.model.Resizing;
+import dev.tidewater.core.model.Takeover;
 import dev.tidewater.core.wire.OutputPosition;
 import java.util.List;
 

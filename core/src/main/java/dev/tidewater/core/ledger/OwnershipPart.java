@@ -1,5 +1,6 @@
 package dev.tidewater.core.ledger;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.LaneLedger.Group;
 import dev.tidewater.core.ledger.LaneLedger.Snapshot;
 import dev.tidewater.core.ledger.LaneLedger.Verdict;
@@ -10,7 +11,6 @@ import dev.tidewater.core.ledger.LedgerRecord.Part;
 import dev.tidewater.core.ledger.LedgerRecord.Published;
 import dev.tidewater.core.ledger.LedgerRecord.Released;
 import dev.tidewater.core.ledger.LedgerRecord.Scanned;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.CheckpointId;

@@ -1,6 +1,6 @@
 package dev.tidewater.core.ledger;
 
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import java.util.List;
 
 /// Older checkpoints of one lane, as 0.4.0 kept them for damaged bins. They serve until a restore point is settled.

@@ -1,9 +1,9 @@
 package dev.tidewater.core.ledger;
 
 import dev.tidewater.core.ledger.LaneLedger.Snapshot;
-import dev.tidewater.core.resize.Resizing;
-import dev.tidewater.core.resize.Splice;
-import dev.tidewater.core.resize.Takeover;
+import dev.tidewater.core.model.Resizing;
+import dev.tidewater.core.model.Splice;
+import dev.tidewater.core.model.Takeover;
 import org.jspecify.annotations.Nullable;
 
 /// The part of a [LaneLedger] that says whether the lane has taken the output over from the layout before a resize.

@@ -3,11 +3,10 @@ package dev.tidewater.core.ledger;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.JobVersion;
-import dev.tidewater.core.savepoint.SaveOrder;
+import dev.tidewater.core.progress.Progress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -2,12 +2,10 @@ package dev.tidewater.core.ledger;
 
 import static dev.tidewater.core.ledger.LaneLedger.Verdict.notedIf;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.LaneLedger.Snapshot;
 import dev.tidewater.core.ledger.LaneLedger.Verdict;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
-import dev.tidewater.core.savepoint.SaveOrder;
-import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.core.state.CheckpointId;
 import java.util.Map;
 import java.util.function.UnaryOperator;

@@ -1,7 +1,7 @@
 package dev.tidewater.core.ledger;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.LaneLedger.Group;
-import dev.tidewater.core.model.BinSet;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -1,9 +1,9 @@
 package dev.tidewater.core.ledger;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.LedgerRecord.Assign;
 import dev.tidewater.core.ledger.LedgerRecord.Released;
 import dev.tidewater.core.ledger.Transfer.Fate;
-import dev.tidewater.core.model.BinSet;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

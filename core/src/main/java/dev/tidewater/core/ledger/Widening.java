@@ -1,5 +1,6 @@
 package dev.tidewater.core.ledger;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.LedgerRecord.Ceased;
 import dev.tidewater.core.ledger.LedgerRecord.Delivered;
 import dev.tidewater.core.ledger.LedgerRecord.Fenced;
@@ -12,7 +13,6 @@ import dev.tidewater.core.ledger.LedgerRecord.Scanned;
 import dev.tidewater.core.ledger.LedgerRecord.Still;
 import dev.tidewater.core.ledger.LedgerRecord.Witnessed;
 import dev.tidewater.core.log.Offsets;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.Stage;
 import java.util.List;

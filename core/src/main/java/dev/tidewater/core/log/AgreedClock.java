@@ -1,6 +1,6 @@
 package dev.tidewater.core.log;
 
-import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.base.Clock;
 import java.util.LongSummaryStatistics;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;

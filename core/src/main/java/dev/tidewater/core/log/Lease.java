@@ -2,8 +2,8 @@ package dev.tidewater.core.log;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.core.model.Clock;
-import dev.tidewater.core.model.Moment;
+import dev.tidewater.core.base.Clock;
+import dev.tidewater.core.base.Moment;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

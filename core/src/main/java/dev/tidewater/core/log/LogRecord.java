@@ -2,7 +2,7 @@ package dev.tidewater.core.log;
 
 import dev.tidewater.api.Headers;
 import dev.tidewater.api.graph.Envelope;
-import dev.tidewater.core.model.KeyHash;
+import dev.tidewater.core.base.KeyHash;
 import org.jspecify.annotations.Nullable;
 
 /// A record, read in place. It and its slices are valid until its reader advances.

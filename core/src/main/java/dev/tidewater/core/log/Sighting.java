@@ -1,7 +1,7 @@
 package dev.tidewater.core.log;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package dev.tidewater.core.logbook;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.Footing;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import java.util.List;
 import java.util.Optional;

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.SetBack;
-import dev.tidewater.core.resize.Sizes;
+import dev.tidewater.core.model.Sizes;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,11 +1,11 @@
 package dev.tidewater.core.logbook;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.Widening;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import java.util.ArrayList;

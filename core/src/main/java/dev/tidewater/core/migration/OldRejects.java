@@ -2,13 +2,13 @@ package dev.tidewater.core.migration;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.bridge.Copies;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.wire.ByteReader;

@@ -3,6 +3,7 @@ package dev.tidewater.core.migration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.log.Log;
@@ -11,7 +12,6 @@ import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.log.TrimmedException;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.OutputPosition;

@@ -3,7 +3,6 @@ package dev.tidewater.core.model;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import dev.tidewater.core.savepoint.SavepointSchedule;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;

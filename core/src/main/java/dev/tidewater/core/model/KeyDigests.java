@@ -2,6 +2,7 @@ package dev.tidewater.core.model;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.Slice;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;

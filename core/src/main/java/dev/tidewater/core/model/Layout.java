@@ -12,7 +12,6 @@ import dev.tidewater.api.graph.Wiring;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.resize.Resizing;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;

@@ -3,8 +3,6 @@ package dev.tidewater.core.model;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidewater.api.graph.FormerJson;
 import dev.tidewater.api.graph.Revivals;
-import dev.tidewater.core.resize.Resizing;
-import dev.tidewater.core.resize.Sizes;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

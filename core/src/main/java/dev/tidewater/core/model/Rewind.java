@@ -1,6 +1,7 @@
 package dev.tidewater.core.model;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tidewater.core.base.BinSet;
 import org.jspecify.annotations.Nullable;
 
 /// One of the input's partitions went back to an offset.

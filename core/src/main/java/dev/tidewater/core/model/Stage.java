@@ -1,5 +1,6 @@
 package dev.tidewater.core.model;
 
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.Partition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package dev.tidewater.core.plan;
 
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.plan.BinLoad.Freedom;
 import java.util.Arrays;

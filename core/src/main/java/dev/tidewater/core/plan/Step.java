@@ -1,6 +1,6 @@
 package dev.tidewater.core.plan;
 
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.model.LaneId;
 
 /// A range of one lane's bins that move together. It completes or rolls back whatever other steps do.

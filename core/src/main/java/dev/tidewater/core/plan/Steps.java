@@ -2,7 +2,7 @@ package dev.tidewater.core.plan;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.model.LaneId;
 import java.util.ArrayList;
 import java.util.Comparator;

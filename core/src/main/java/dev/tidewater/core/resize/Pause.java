@@ -2,8 +2,8 @@ package dev.tidewater.core.resize;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.ledger.SaveOrder;
 import dev.tidewater.core.model.LaneId;
-import dev.tidewater.core.savepoint.SaveOrder;
 import java.util.Map;
 
 /// One try at a takeover. Both layouts stop at its times, unless the successor only rehearses it.

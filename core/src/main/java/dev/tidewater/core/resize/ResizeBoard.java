@@ -1,8 +1,9 @@
 package dev.tidewater.core.resize;
 
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.SavepointSchedule;
+import dev.tidewater.core.model.Takeover;
 import dev.tidewater.core.savepoint.SavepointRun;
-import dev.tidewater.core.savepoint.SavepointSchedule;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

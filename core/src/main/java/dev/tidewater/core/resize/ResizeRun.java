@@ -1,7 +1,9 @@
 package dev.tidewater.core.resize;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.tidewater.core.savepoint.SaveOrder;
+import dev.tidewater.core.ledger.SaveOrder;
+import dev.tidewater.core.model.Sizes;
+import dev.tidewater.core.model.Takeover;
 import org.jspecify.annotations.Nullable;
 
 /// A resize that was asked for, and what has become of it.

@@ -1,10 +1,11 @@
 package dev.tidewater.core.resize;
 
-import dev.tidewater.core.bridge.ForwardingReader;
+import dev.tidewater.core.log.ForwardingReader;
 import dev.tidewater.core.log.ForwardingRecord;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.core.model.Splice;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;

@@ -1,7 +1,8 @@
 package dev.tidewater.core.savepoint;
 
+import dev.tidewater.core.base.BinSet;
+import dev.tidewater.core.ledger.Share;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
 import java.io.IOException;

@@ -1,6 +1,7 @@
 package dev.tidewater.core.savepoint;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tidewater.core.ledger.Share;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.core.ledger.Share;
 import dev.tidewater.core.model.Annex;
 import dev.tidewater.core.model.Beginning;
 import dev.tidewater.core.model.Channel;
+import dev.tidewater.core.model.LanePlace;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Reuse;
 import dev.tidewater.core.model.Stage;

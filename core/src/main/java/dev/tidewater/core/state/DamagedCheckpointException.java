@@ -1,6 +1,6 @@
 package dev.tidewater.core.state;
 
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import org.jspecify.annotations.Nullable;
 
 /// A checkpoint's manifest, or a file that it names, is corrupt or gone.

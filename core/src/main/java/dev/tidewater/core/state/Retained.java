@@ -1,6 +1,6 @@
 package dev.tidewater.core.state;
 
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;

@@ -1,7 +1,7 @@
 package dev.tidewater.core.table;
 
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.log.AgreedClock;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.SetBack;
 import java.util.List;
 import java.util.LongSummaryStatistics;

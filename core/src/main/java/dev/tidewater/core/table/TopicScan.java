@@ -1,9 +1,9 @@
 package dev.tidewater.core.table;
 
-import dev.tidewater.core.bridge.Gap;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.core.progress.Gap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;

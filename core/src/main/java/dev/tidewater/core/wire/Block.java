@@ -1,8 +1,8 @@
 package dev.tidewater.core.wire;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import java.lang.invoke.MethodHandles;

@@ -3,11 +3,11 @@ package dev.tidewater.core.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Erasure;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;

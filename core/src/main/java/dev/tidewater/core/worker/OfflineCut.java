@@ -2,22 +2,22 @@ package dev.tidewater.core.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.bridge.Ferries;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.Rewinds;
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.ledger.Share;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.LanePlace;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Reuse;
 import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.savepoint.Exporter;
 import dev.tidewater.core.savepoint.LaneEnd;
-import dev.tidewater.core.savepoint.LanePlace;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.core.savepoint.SavedStage;
-import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.core.table.OfflineTables;
 import dev.tidewater.core.translation.OfflineTranslator;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.tidewater.core.worker;
 
-import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.worker.lane.LaneWorker;
 import dev.tidewater.core.worker.output.AckBarrier;
 import java.util.List;

@@ -2,6 +2,7 @@ package dev.tidewater.core.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerCodec;
@@ -13,7 +14,6 @@ import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.migration.SandboxLog;
 import dev.tidewater.core.migration.SentOutput;
 import dev.tidewater.core.migration.SentOutput.Comparison;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;

@@ -6,7 +6,7 @@ import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Context;
 import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.State;
-import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.base.Clock;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -2,6 +2,7 @@ package dev.tidewater.core.bridge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.progress.Progress;
 import dev.tidewater.testing.KnownBug;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -9,6 +9,7 @@ import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Reuse;
+import dev.tidewater.core.progress.Progress;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

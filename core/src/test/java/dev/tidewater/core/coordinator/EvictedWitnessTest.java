@@ -2,10 +2,10 @@ package dev.tidewater.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.message.WorkerMessage.Problem;
 import dev.tidewater.core.message.WorkerMessage.Witnessed;
-import dev.tidewater.core.model.BinSet;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

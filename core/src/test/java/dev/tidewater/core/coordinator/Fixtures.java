@@ -4,7 +4,7 @@ import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
-import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package dev.tidewater.core.coordinator;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.LogbookStore;
 import dev.tidewater.core.logbook.RestorePoint;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import java.util.List;
 import java.util.Map;

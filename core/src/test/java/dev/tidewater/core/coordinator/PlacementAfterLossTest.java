@@ -2,10 +2,10 @@ package dev.tidewater.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
-import dev.tidewater.core.model.BinSet;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;

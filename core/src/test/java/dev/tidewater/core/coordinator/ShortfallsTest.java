@@ -2,9 +2,9 @@ package dev.tidewater.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.testing.KnownBug;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;

@@ -3,6 +3,7 @@ package dev.tidewater.core.coordinator;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.lanes.LongReplay;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
@@ -15,7 +16,6 @@ import dev.tidewater.core.ledger.LedgerRecord.Follow;
 import dev.tidewater.core.ledger.LedgerRecord.Unfollow;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.message.CoordinatorMessage.Roles;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Site;
 import dev.tidewater.core.state.CheckpointId;

@@ -2,8 +2,8 @@ package dev.tidewater.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import java.util.List;
 import java.util.Map;

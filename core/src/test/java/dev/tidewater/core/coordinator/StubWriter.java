@@ -1,5 +1,7 @@
 package dev.tidewater.core.coordinator;
 
+import dev.tidewater.core.base.BinSet;
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Cut;
@@ -21,8 +23,6 @@ import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.message.WorkerMessage.Followed;
 import dev.tidewater.core.message.WorkerMessage.Heartbeat;
 import dev.tidewater.core.message.WorkerMessage.Problem;
-import dev.tidewater.core.model.BinSet;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;

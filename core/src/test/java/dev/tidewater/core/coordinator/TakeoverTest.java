@@ -3,6 +3,7 @@ package dev.tidewater.core.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.guard.InputId;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.frontier.Aggregator;
 import dev.tidewater.core.coordinator.planning.Start;
@@ -24,7 +25,6 @@ import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;

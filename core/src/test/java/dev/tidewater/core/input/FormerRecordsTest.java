@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Headers;
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.bin.OneBin;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Restoration;
+import dev.tidewater.core.model.Splice;
 import dev.tidewater.core.resize.Annexed;
-import dev.tidewater.core.resize.Splice;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;
 import java.util.List;

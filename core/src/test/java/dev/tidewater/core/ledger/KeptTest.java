@@ -3,10 +3,10 @@ package dev.tidewater.core.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.wire.Block;
 import dev.tidewater.core.wire.ExchangeValue;

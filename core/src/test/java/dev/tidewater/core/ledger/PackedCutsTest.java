@@ -3,9 +3,9 @@ package dev.tidewater.core.ledger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.LedgerRecord.Delivered;
 import dev.tidewater.core.ledger.LedgerRecord.Released;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Json;
 import java.util.List;

@@ -2,11 +2,9 @@ package dev.tidewater.core.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.model.JobVersion;
-import dev.tidewater.core.savepoint.LanePlace;
-import dev.tidewater.core.savepoint.SaveOrder;
-import dev.tidewater.core.savepoint.Share;
+import dev.tidewater.core.model.LanePlace;
 import dev.tidewater.core.state.CheckpointId;
 import java.util.List;
 import org.junit.jupiter.api.Test;

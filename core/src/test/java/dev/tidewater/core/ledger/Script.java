@@ -1,5 +1,6 @@
 package dev.tidewater.core.ledger;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.Fixtures;
 import dev.tidewater.core.ledger.LedgerRecord.Assign;
 import dev.tidewater.core.ledger.LedgerRecord.Evicted;
@@ -7,7 +8,6 @@ import dev.tidewater.core.ledger.LedgerRecord.Fenced;
 import dev.tidewater.core.ledger.LedgerRecord.Published;
 import dev.tidewater.core.ledger.LedgerRecord.Released;
 import dev.tidewater.core.ledger.LedgerRecord.Scanned;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Writer;

@@ -2,7 +2,7 @@ package dev.tidewater.core.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.core.bridge.Progress;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.LedgerRecord.Ceased;
 import dev.tidewater.core.ledger.LedgerRecord.Fenced;
 import dev.tidewater.core.ledger.LedgerRecord.Marked;
@@ -13,9 +13,9 @@ import dev.tidewater.core.ledger.LedgerRecord.Resumed;
 import dev.tidewater.core.ledger.LedgerRecord.Scanned;
 import dev.tidewater.core.ledger.LedgerRecord.Still;
 import dev.tidewater.core.log.Offsets;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.progress.Progress;
 import dev.tidewater.core.state.CheckpointId;
 import java.util.List;
 import java.util.Map;

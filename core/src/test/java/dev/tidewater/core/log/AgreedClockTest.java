@@ -2,7 +2,7 @@ package dev.tidewater.core.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.base.Clock;
 import java.lang.reflect.Proxy;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,6 +1,6 @@
 package dev.tidewater.core.log;
 
-import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.base.Clock;
 
 /// A log whose [#PARTITION] has three records, of which its deposed leader knows one.
 public final class DeposedLog {

@@ -3,7 +3,7 @@ package dev.tidewater.core.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.Headers;
-import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.base.Clock;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;

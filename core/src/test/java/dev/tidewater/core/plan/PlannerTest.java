@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.plan.BinLoad.Freedom;
 import java.util.ArrayList;

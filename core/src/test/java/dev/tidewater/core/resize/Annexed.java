@@ -6,6 +6,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Params;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Resizing;
 import dev.tidewater.core.model.Restoration;
 import java.util.List;
 import java.util.Map;

@@ -5,11 +5,11 @@ import static dev.tidewater.core.worker.WorkerRig.OTHER;
 import static dev.tidewater.core.worker.WorkerRig.SELF;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.MemoryLog;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -2,6 +2,7 @@ package dev.tidewater.core.worker;
 
 import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.bin.AgendaBudget;
 import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.bin.MapCells;
@@ -12,7 +13,6 @@ import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;

@@ -10,9 +10,9 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.Params;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.SaveOrder;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.model.LaneId;
-import dev.tidewater.core.savepoint.SaveOrder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -2,8 +2,8 @@ package dev.tidewater.core.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.Tenure;
-import dev.tidewater.core.model.BinSet;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.Flow;
 import dev.tidewater.api.Job;
+import dev.tidewater.core.base.BinSet;
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.bin.MapCells;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerCodec;
@@ -17,8 +19,6 @@ import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.Link;
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.model.BinSet;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;

@@ -3,9 +3,9 @@ package dev.tidewater.node.config;
 import static dev.tidewater.node.config.Values.between;
 import static dev.tidewater.node.config.Values.listOf;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.runtime.StuckPolicy;
-import dev.tidewater.core.model.BinSet;
-import dev.tidewater.core.resize.Sizes;
+import dev.tidewater.core.model.Sizes;
 import dev.tidewater.kafka.Durability;
 import dev.tidewater.kafka.Fencing;
 import java.net.InetSocketAddress;

@@ -1,6 +1,6 @@
 package dev.tidewater.node.config;
 
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.DateTimeException;

@@ -2,9 +2,9 @@ package dev.tidewater.node.coordinator;
 
 import dev.tidewater.core.coordinator.savepoints.Chore;
 import dev.tidewater.core.coordinator.view.SavepointsView;
-import dev.tidewater.core.savepoint.SaveOrder;
+import dev.tidewater.core.ledger.SaveOrder;
+import dev.tidewater.core.model.SavepointSchedule;
 import dev.tidewater.core.savepoint.SavepointRun;
-import dev.tidewater.core.savepoint.SavepointSchedule;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Retries;

@@ -1,8 +1,8 @@
 package dev.tidewater.node.coordinator;
 
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.retention.RecoveryNeeds;
 import dev.tidewater.core.coordinator.retention.Swept;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.DamagedFile;
 import dev.tidewater.core.state.StoreFindings;

@@ -1,8 +1,8 @@
 package dev.tidewater.node.coordinator;
 
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.SavepointSchedule;
 import dev.tidewater.core.savepoint.SavepointRun;
-import dev.tidewater.core.savepoint.SavepointSchedule;
 import dev.tidewater.state.savepoint.SavepointWriter;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package dev.tidewater.node.coordinator;
 import static dev.tidewater.node.coordinator.Endpoints.get;
 import static dev.tidewater.node.coordinator.Endpoints.post;
 
-import dev.tidewater.core.savepoint.SavepointSchedule;
+import dev.tidewater.core.model.SavepointSchedule;
 import dev.tidewater.node.config.Secrets;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.config.Values;

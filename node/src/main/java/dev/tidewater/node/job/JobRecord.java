@@ -8,7 +8,7 @@ import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Migration;
-import dev.tidewater.core.resize.Resizing;
+import dev.tidewater.core.model.Resizing;
 import dev.tidewater.kafka.Durability;
 import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.KafkaConfig;

@@ -1,18 +1,18 @@
 package dev.tidewater.node.job;
 
 import dev.tidewater.core.coordinator.resizing.Bequest;
+import dev.tidewater.core.ledger.SaveOrder;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Sizes;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.model.Takeover;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.resize.ResizeRun;
-import dev.tidewater.core.resize.Sizes;
 import dev.tidewater.core.resize.Successor;
-import dev.tidewater.core.resize.Takeover;
-import dev.tidewater.core.savepoint.SaveOrder;
 import dev.tidewater.kafka.TopicIdentity;
 import dev.tidewater.kafka.TopicSetup;
 import dev.tidewater.kafka.Topics;

@@ -1,6 +1,6 @@
 package dev.tidewater.node.job;
 
-import dev.tidewater.core.savepoint.Allowances;
+import dev.tidewater.core.restore.Allowances;
 import dev.tidewater.state.restore.Division;
 import java.nio.file.Path;
 import java.util.Set;

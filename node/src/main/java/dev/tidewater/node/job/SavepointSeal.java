@@ -2,9 +2,9 @@ package dev.tidewater.node.job;
 
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.SavepointSchedule;
 import dev.tidewater.core.model.SetBack;
 import dev.tidewater.core.savepoint.SavedJob;
-import dev.tidewater.core.savepoint.SavepointSchedule;
 import dev.tidewater.core.table.OfflineTables;
 import dev.tidewater.core.table.SavedTables;
 import dev.tidewater.kafka.Topics;

@@ -155,7 +155,7 @@ public final class SharedTables {
 
     /// Refuses to move a table without its rows, which an offline savepoint of release 0.5.0 lacks.
     ///
-    /// @param whole see [dev.tidewater.core.savepoint.Allowances#wholeTables]
+    /// @param whole see [dev.tidewater.core.restore.Allowances#wholeTables]
     void demandRows(SavepointManifest saved, Set<String> whole) {
         List<String> lacking =
                 saved.tables() == null ? layout.spec().beginning().movedTables() : List.of();

@@ -2,13 +2,13 @@ package dev.tidewater.node.job;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.LogbookStore;
 import dev.tidewater.core.logbook.Pages;
 import dev.tidewater.core.logbook.RestorePoint;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.node.Retries;
 import dev.tidewater.state.io.SystemClock;

@@ -12,7 +12,7 @@ import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Layout;
-import dev.tidewater.core.savepoint.Handover;
+import dev.tidewater.core.restore.Handover;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.core.savepoint.SavedStage;
 import dev.tidewater.kafka.Durability;

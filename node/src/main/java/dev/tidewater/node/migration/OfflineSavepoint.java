@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
 import dev.tidewater.core.ledger.LaneLedger;
+import dev.tidewater.core.ledger.Share;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Outcome;
@@ -15,7 +16,6 @@ import dev.tidewater.core.savepoint.Exporter;
 import dev.tidewater.core.savepoint.LandmarkSurvey;
 import dev.tidewater.core.savepoint.LaneEnd;
 import dev.tidewater.core.savepoint.SavedJob;
-import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.core.worker.OfflineCut;
 import dev.tidewater.core.worker.TrialReplay;
 import dev.tidewater.kafka.BlockingLog;

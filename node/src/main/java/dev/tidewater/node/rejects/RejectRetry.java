@@ -2,6 +2,7 @@ package dev.tidewater.node.rejects;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.coordinator.view.SavepointsView;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.input.RejectSorter;
@@ -10,7 +11,6 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.logbook.Loss;
 import dev.tidewater.core.model.JobVersion;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.kafka.BlockingLog;

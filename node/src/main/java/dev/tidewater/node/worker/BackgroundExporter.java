@@ -1,7 +1,7 @@
 package dev.tidewater.node.worker;
 
+import dev.tidewater.core.ledger.Share;
 import dev.tidewater.core.savepoint.Exporter;
-import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.node.Waits;
 import dev.tidewater.state.io.SystemClock;
 import dev.tidewater.state.savepoint.CheckpointExport;

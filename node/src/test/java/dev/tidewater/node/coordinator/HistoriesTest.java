@@ -3,10 +3,10 @@ package dev.tidewater.node.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Tenure;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Writer;

@@ -2,8 +2,8 @@ package dev.tidewater.node.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.model.SavepointSchedule;
 import dev.tidewater.core.savepoint.SavepointRun;
-import dev.tidewater.core.savepoint.SavepointSchedule;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.nio.file.Path;

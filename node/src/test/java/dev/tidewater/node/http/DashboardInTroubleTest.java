@@ -2,8 +2,8 @@ package dev.tidewater.node.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.model.Sizes;
 import dev.tidewater.core.resize.ResizeRun;
-import dev.tidewater.core.resize.Sizes;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Token;

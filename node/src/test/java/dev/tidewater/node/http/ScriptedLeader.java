@@ -1,6 +1,7 @@
 package dev.tidewater.node.http;
 
 import com.fasterxml.jackson.databind.node.TextNode;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.view.BridgeView;
 import dev.tidewater.core.coordinator.view.ControlView;
 import dev.tidewater.core.coordinator.view.CountsView;
@@ -17,7 +18,6 @@ import dev.tidewater.core.coordinator.view.StuckView;
 import dev.tidewater.core.coordinator.view.TopView;
 import dev.tidewater.core.message.Account;
 import dev.tidewater.core.message.StageWait;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Step;
 import java.util.List;

@@ -3,7 +3,6 @@ package dev.tidewater.node.job;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.broker.LocalBrokers;
-import dev.tidewater.core.bridge.Progress;
 import dev.tidewater.core.bridge.SizeLimit;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
@@ -13,6 +12,7 @@ import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Topic;
+import dev.tidewater.core.progress.Progress;
 import dev.tidewater.kafka.BlockingLog;
 import dev.tidewater.kafka.Durability;
 import dev.tidewater.kafka.KafkaLog;

@@ -2,6 +2,7 @@ package dev.tidewater.node.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.message.Relayed;
 import dev.tidewater.core.message.WorkerMessage;
@@ -9,7 +10,6 @@ import dev.tidewater.core.message.WorkerMessage.Frontier;
 import dev.tidewater.core.message.WorkerMessage.Frontiers;
 import dev.tidewater.core.message.WorkerMessage.Order;
 import dev.tidewater.core.message.WorkerMessage.Want;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.SourceOrder;

@@ -3,8 +3,8 @@ package dev.tidewater.node.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.savepoint.BinCounts;
 import dev.tidewater.core.savepoint.Exporter;

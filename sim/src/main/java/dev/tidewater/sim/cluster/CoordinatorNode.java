@@ -2,12 +2,12 @@ package dev.tidewater.sim.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.frontier.Aggregator;
 import dev.tidewater.core.coordinator.frontier.ExchangeBoard;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.resize.ResizeBoard;
 import dev.tidewater.core.table.Sequencer;

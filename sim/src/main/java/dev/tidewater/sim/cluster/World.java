@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
-import dev.tidewater.core.savepoint.Succession;
+import dev.tidewater.core.restore.Succession;
 import dev.tidewater.sim.log.Brokers;
 import dev.tidewater.sim.log.SimFacts;
 import dev.tidewater.sim.log.SimPartition;

@@ -4,8 +4,8 @@ import static dev.tidewater.sim.world.Scheduler.MS;
 import static dev.tidewater.sim.world.Scheduler.SECOND;
 import static dev.tidewater.sim.world.Scheduler.US;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.LedgerRecord;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.ExchangeValue;

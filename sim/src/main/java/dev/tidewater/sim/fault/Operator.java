@@ -6,12 +6,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.graph.Rules;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.core.coordinator.view.StatusView;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Stage;

@@ -2,9 +2,9 @@ package dev.tidewater.sim.invariant;
 
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Headers;
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.AdoptedSink;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.sim.log.Brokers;
 import dev.tidewater.sim.log.SimPartition;

@@ -1,9 +1,9 @@
 package dev.tidewater.sim.invariant;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerRecord;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;

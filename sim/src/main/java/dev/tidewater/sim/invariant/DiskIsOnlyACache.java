@@ -1,8 +1,8 @@
 package dev.tidewater.sim.invariant;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.LedgerRecord;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.sim.state.Store;

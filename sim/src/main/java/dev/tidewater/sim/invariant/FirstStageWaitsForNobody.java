@@ -2,9 +2,9 @@ package dev.tidewater.sim.invariant;
 
 import static dev.tidewater.sim.world.Scheduler.SECOND;
 
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.Tenure;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.sim.cluster.Cluster;

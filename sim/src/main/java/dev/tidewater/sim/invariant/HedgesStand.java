@@ -1,10 +1,10 @@
 package dev.tidewater.sim.invariant;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Rejection;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;

@@ -1,7 +1,7 @@
 package dev.tidewater.sim.invariant;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.LedgerRecord;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.sim.log.SimPartition;

@@ -2,12 +2,12 @@ package dev.tidewater.sim.invariant;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.logbook.Outcome;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.ExchangeValue;

@@ -1,8 +1,8 @@
 package dev.tidewater.sim.invariant;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Rejection;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,9 +1,9 @@
 package dev.tidewater.sim.invariant;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Mark;
 import dev.tidewater.core.ledger.Marks;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -2,11 +2,11 @@ package dev.tidewater.sim.invariant;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Transfer;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.plan.Step;

@@ -1,7 +1,7 @@
 package dev.tidewater.sim.invariant;
 
 import dev.tidewater.api.graph.Rules;
-import dev.tidewater.core.model.KeyHash;
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;

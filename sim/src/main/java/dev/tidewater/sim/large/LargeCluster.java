@@ -6,12 +6,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.Flow;
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.model.JobSpec;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.sim.cluster.Cluster;

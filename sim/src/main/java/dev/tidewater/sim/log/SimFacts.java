@@ -2,7 +2,7 @@ package dev.tidewater.sim.log;
 
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
-import dev.tidewater.core.savepoint.TopicFacts;
+import dev.tidewater.core.restore.TopicFacts;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

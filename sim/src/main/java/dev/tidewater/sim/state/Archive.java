@@ -1,10 +1,10 @@
 package dev.tidewater.sim.state;
 
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.savepoints.Chore;
-import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.ledger.Share;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.savepoint.Exporter;
-import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.core.state.DamagedCheckpointException;
 import dev.tidewater.sim.world.Actor;
 import dev.tidewater.sim.world.Dice;

@@ -5,7 +5,7 @@ import static dev.tidewater.sim.world.Scheduler.SECOND;
 import static dev.tidewater.sim.world.Scheduler.US;
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.state.CheckpointId;

@@ -2,11 +2,11 @@ package dev.tidewater.sim.state;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.LogbookStore;
 import dev.tidewater.core.logbook.RestorePoint;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.sim.world.Actor;

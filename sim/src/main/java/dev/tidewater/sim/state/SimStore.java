@@ -1,10 +1,10 @@
 package dev.tidewater.sim.state;
 
+import dev.tidewater.core.base.BinSet;
+import dev.tidewater.core.ledger.Share;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.savepoint.Exporter;
-import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.DamagedCheckpointException;
 import dev.tidewater.core.state.Retained;

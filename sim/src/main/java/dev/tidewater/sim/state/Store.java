@@ -1,12 +1,12 @@
 package dev.tidewater.sim.state;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.retention.LanePoint;
 import dev.tidewater.core.coordinator.retention.RecoveryNeeds;
 import dev.tidewater.core.coordinator.retention.Swept;
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.ledger.Share;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.savepoint.Exporter;
-import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.Retained;
 import dev.tidewater.core.state.StoreFindings;

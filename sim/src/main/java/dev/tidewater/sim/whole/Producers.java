@@ -4,9 +4,9 @@ import static dev.tidewater.sim.world.Scheduler.MS;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.Codecs;
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.JobSpec;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.sim.cluster.World;
 import dev.tidewater.sim.log.Brokers;
 import dev.tidewater.sim.log.SimPartition;

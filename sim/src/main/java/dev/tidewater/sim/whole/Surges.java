@@ -3,9 +3,9 @@ package dev.tidewater.sim.whole;
 import static dev.tidewater.sim.world.Scheduler.MS;
 import static dev.tidewater.sim.world.Scheduler.SECOND;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.ledger.Tenure;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.sim.world.Dice;

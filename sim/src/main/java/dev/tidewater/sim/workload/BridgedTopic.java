@@ -2,8 +2,8 @@ package dev.tidewater.sim.workload;
 
 import static dev.tidewater.sim.world.Scheduler.MS;
 
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.sim.cluster.World;
 import dev.tidewater.sim.log.Cleaner;
 import dev.tidewater.sim.log.SimPartition;

@@ -1,6 +1,6 @@
 package dev.tidewater.sim.world;
 
-import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.base.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;

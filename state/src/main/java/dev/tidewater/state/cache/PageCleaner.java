@@ -2,7 +2,7 @@ package dev.tidewater.state.cache;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.state.memory.Cell;
 import dev.tidewater.state.memory.Memory;
 import dev.tidewater.state.memory.Pages;

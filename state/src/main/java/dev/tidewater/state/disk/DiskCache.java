@@ -1,6 +1,6 @@
 package dev.tidewater.state.disk;
 
-import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.state.format.RunInfo;
 import dev.tidewater.state.io.Scheduler;

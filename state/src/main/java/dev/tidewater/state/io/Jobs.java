@@ -1,6 +1,6 @@
 package dev.tidewater.state.io;
 
-import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.state.StoreUse;
 import dev.tidewater.state.io.Scheduler.Pool;
 import java.io.IOException;

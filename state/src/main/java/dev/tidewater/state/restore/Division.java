@@ -1,13 +1,13 @@
 package dev.tidewater.state.restore;
 
+import dev.tidewater.core.ledger.Share;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Resizing;
 import dev.tidewater.core.model.Restoration.FirstState;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.resize.Resizing;
 import dev.tidewater.core.savepoint.Item;
 import dev.tidewater.core.savepoint.SavedStage;
-import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.translation.BinAssembler;
 import dev.tidewater.state.format.Manifest;

@@ -1,7 +1,7 @@
 package dev.tidewater.state.savepoint;
 
+import dev.tidewater.core.ledger.Share;
 import dev.tidewater.core.savepoint.Exporter;
-import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.state.offline.CheckpointReader;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;

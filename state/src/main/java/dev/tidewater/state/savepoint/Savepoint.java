@@ -1,13 +1,13 @@
 package dev.tidewater.state.savepoint;
 
+import dev.tidewater.core.ledger.Share;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Restoration;
+import dev.tidewater.core.restore.Succession;
 import dev.tidewater.core.savepoint.BinCounts;
 import dev.tidewater.core.savepoint.Item;
 import dev.tidewater.core.savepoint.SavedJob;
-import dev.tidewater.core.savepoint.Share;
-import dev.tidewater.core.savepoint.Succession;
 import dev.tidewater.core.wire.ByteReader;
 import dev.tidewater.state.format.Checksums;
 import dev.tidewater.state.store.CheckpointStore;

@@ -5,8 +5,8 @@ import static dev.tidewater.state.savepoint.SavepointManifest.FOLDER;
 import static dev.tidewater.state.savepoint.SavepointManifest.NAME;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tidewater.core.ledger.Share;
 import dev.tidewater.core.model.LaneId;
-import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.state.format.Checksums;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;

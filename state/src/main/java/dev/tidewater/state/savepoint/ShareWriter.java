@@ -1,11 +1,11 @@
 package dev.tidewater.state.savepoint;
 
 import dev.tidewater.api.ByteWriter;
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
+import dev.tidewater.core.ledger.Share;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.savepoint.BinCounts;
 import dev.tidewater.core.savepoint.Item;
-import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.state.format.Checksums;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;

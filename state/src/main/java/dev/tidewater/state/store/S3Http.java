@@ -1,6 +1,6 @@
 package dev.tidewater.state.store;
 
-import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.base.Clock;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;

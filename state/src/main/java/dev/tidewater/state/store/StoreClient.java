@@ -1,6 +1,6 @@
 package dev.tidewater.state.store;
 
-import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.DamagedCheckpointException;

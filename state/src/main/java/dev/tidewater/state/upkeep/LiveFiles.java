@@ -1,7 +1,7 @@
 package dev.tidewater.state.upkeep;
 
 import dev.tidewater.api.ByteWriter;
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.DamagedCheckpointException;

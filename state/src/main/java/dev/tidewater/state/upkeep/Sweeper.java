@@ -1,12 +1,12 @@
 package dev.tidewater.state.upkeep;
 
+import dev.tidewater.core.base.BinSet;
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.retention.LanePoint;
 import dev.tidewater.core.coordinator.retention.Proof;
 import dev.tidewater.core.coordinator.retention.RecoveryNeeds;
 import dev.tidewater.core.coordinator.retention.Swept;
 import dev.tidewater.core.logbook.PointId;
-import dev.tidewater.core.model.BinSet;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.Retained;

@@ -3,7 +3,7 @@ package dev.tidewater.state.files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.ByteWriter;
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.state.BinState.Lookup;
 import dev.tidewater.core.state.CheckpointId;

@@ -7,7 +7,7 @@ import static dev.tidewater.core.state.StoreUse.RECOVERY;
 import static dev.tidewater.core.state.StoreUse.REPAIR;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.state.StoreUse;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -2,10 +2,10 @@ package dev.tidewater.state.savepoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.ledger.Share;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.core.savepoint.SavedStage;
-import dev.tidewater.core.savepoint.Share;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;
 import java.lang.reflect.Proxy;

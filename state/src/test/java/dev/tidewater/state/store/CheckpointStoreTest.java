@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.Retained;

@@ -1,11 +1,11 @@
 package dev.tidewater.tools.bench;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.coordinator.view.StatusView.WorkerView;
 import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.ledger.Tenure;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.node.Operator;

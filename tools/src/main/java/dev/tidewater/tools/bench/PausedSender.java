@@ -2,10 +2,10 @@ package dev.tidewater.tools.bench;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.ledger.Tenure;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.plan.Step;
 import dev.tidewater.node.Operator;
 import dev.tidewater.node.Waits;

@@ -1,6 +1,6 @@
 package dev.tidewater.tools.bench;
 
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.tools.Unchecked;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,11 +1,11 @@
 package dev.tidewater.tools.chaos;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.ledger.History.Span;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.node.Operator;

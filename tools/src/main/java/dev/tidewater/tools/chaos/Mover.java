@@ -1,8 +1,8 @@
 package dev.tidewater.tools.chaos;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.view.PlanView;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.plan.Plan;

@@ -2,9 +2,9 @@ package dev.tidewater.tools.chaos;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.KeyDigests;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.node.Cluster;

@@ -1,7 +1,7 @@
 package dev.tidewater.tools.chaos;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.planning.Start;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.node.Cluster;

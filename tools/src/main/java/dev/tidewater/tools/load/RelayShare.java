@@ -1,7 +1,7 @@
 package dev.tidewater.tools.load;
 
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.tools.Shard;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -3,7 +3,7 @@ package dev.tidewater.tools.load;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.core.model.KeyHash;
+import dev.tidewater.core.base.KeyHash;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

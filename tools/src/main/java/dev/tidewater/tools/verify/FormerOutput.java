@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Resizing;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.resize.Resizing;
 import dev.tidewater.core.wire.OutputPosition;
 import java.util.HashMap;
 import java.util.Map;

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.graph.ChangePlace;
 import dev.tidewater.api.graph.Envelope;
-import dev.tidewater.core.bridge.FerryFence;
 import dev.tidewater.core.bridge.TableStamps;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
@@ -13,6 +12,7 @@ import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.FerryFence;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.SourceTime;
 import dev.tidewater.tools.verify.Finding.Kind;

@@ -7,7 +7,7 @@ import dev.tidewater.core.model.Erasure;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
-import dev.tidewater.core.resize.Resizing;
+import dev.tidewater.core.model.Resizing;
 import dev.tidewater.core.savepoint.OwedErasures;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

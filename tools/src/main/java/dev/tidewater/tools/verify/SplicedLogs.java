@@ -2,17 +2,17 @@ package dev.tidewater.tools.verify;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.core.bridge.FerryFence;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Resizing;
+import dev.tidewater.core.model.Splice;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.resize.Resizing;
-import dev.tidewater.core.resize.Splice;
-import dev.tidewater.core.resize.Takeover;
+import dev.tidewater.core.model.Takeover;
 import dev.tidewater.core.wire.Control;
+import dev.tidewater.core.wire.FerryFence;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.SourceTime;
 import dev.tidewater.core.worker.cursor.Cursor;

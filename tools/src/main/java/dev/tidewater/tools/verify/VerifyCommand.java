@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Resizing;
 import dev.tidewater.core.model.Restoration;
-import dev.tidewater.core.resize.Resizing;
 import dev.tidewater.kafka.Causes;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.ClusterOptions;

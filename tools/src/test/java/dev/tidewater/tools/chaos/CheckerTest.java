@@ -3,10 +3,10 @@ package dev.tidewater.tools.chaos;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.ledger.History.Span;
 import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.plan.Step;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Parser;
 import dev.tidewater.api.Partitioning;
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.fleet.FleetJob;
 import dev.tidewater.fleet.proto.Telemetry;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerCodec;
@@ -18,7 +19,6 @@ import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Outcome;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Writer;

@@ -1,6 +1,6 @@
 package dev.tidewater.core.coordinator.cluster;
 
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.model.LaneId;
 import java.util.List;
 import java.util.Map;

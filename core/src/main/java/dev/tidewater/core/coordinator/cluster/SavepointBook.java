@@ -3,10 +3,10 @@ package dev.tidewater.core.coordinator.cluster;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tidewater.core.ledger.SaveOrder;
 import dev.tidewater.core.log.Sighting;
-import dev.tidewater.core.savepoint.SaveOrder;
+import dev.tidewater.core.model.SavepointSchedule;
 import dev.tidewater.core.savepoint.SavepointRun;
-import dev.tidewater.core.savepoint.SavepointSchedule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

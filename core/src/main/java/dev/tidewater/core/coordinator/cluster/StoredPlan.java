@@ -1,6 +1,6 @@
 package dev.tidewater.core.coordinator.cluster;
 
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Step;
 import java.util.SortedMap;

@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.context;
 
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.cluster.ClusterLedger;
 import dev.tidewater.core.coordinator.frontier.ExchangeBoard;
 import dev.tidewater.core.coordinator.lanes.FenceRepeater;
@@ -14,7 +15,6 @@ import dev.tidewater.core.coordinator.runtime.Timekeeper;
 import dev.tidewater.core.ledger.LedgerReader;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.logbook.LogbookStore;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import java.util.SortedMap;

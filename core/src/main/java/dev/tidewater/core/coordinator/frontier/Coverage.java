@@ -1,6 +1,6 @@
 package dev.tidewater.core.coordinator.frontier;
 
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,10 +1,10 @@
 package dev.tidewater.core.coordinator.frontier;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.runtime.Every;
 import dev.tidewater.core.coordinator.runtime.Outbox;
 import dev.tidewater.core.message.CoordinatorMessage.Hedge;
 import dev.tidewater.core.message.Hedging;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import java.util.Collection;
 import java.util.Comparator;

@@ -1,9 +1,9 @@
 package dev.tidewater.core.coordinator.lanes;
 
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.runtime.Every;
 import dev.tidewater.core.log.FenceMemory;
 import dev.tidewater.core.log.Log;
-import dev.tidewater.core.model.Clock;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;

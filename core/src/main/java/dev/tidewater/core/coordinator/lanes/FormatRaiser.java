@@ -1,11 +1,11 @@
 package dev.tidewater.core.coordinator.lanes;
 
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.cluster.ClusterLedger;
 import dev.tidewater.core.coordinator.cluster.ClusterRecord;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.message.WorkerMessage.Heartbeat;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Formats;
 import java.util.Collection;
 

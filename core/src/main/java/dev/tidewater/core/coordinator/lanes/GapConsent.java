@@ -1,9 +1,9 @@
 package dev.tidewater.core.coordinator.lanes;
 
-import dev.tidewater.core.bridge.Gap;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.progress.Gap;
 import dev.tidewater.core.table.TableBoard;
 import java.util.Collection;
 import java.util.List;

@@ -1,10 +1,10 @@
 package dev.tidewater.core.coordinator.lanes;
 
+import dev.tidewater.core.base.BinSet;
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.cluster.ClusterState;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.membership.Roster;
-import dev.tidewater.core.model.BinSet;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Layout;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;

@@ -2,6 +2,7 @@ package dev.tidewater.core.coordinator.lanes;
 
 import dev.tidewater.api.graph.GraphChange;
 import dev.tidewater.api.graph.Rules;
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.cluster.ClusterLedger;
 import dev.tidewater.core.coordinator.cluster.ClusterRecord;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
@@ -9,7 +10,6 @@ import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Erasure;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;

@@ -1,10 +1,10 @@
 package dev.tidewater.core.coordinator.load;
 
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.control.Vitals;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.message.Bottleneck;
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import java.util.ArrayDeque;
 import java.util.Deque;

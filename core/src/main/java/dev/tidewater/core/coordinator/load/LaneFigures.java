@@ -1,6 +1,6 @@
 package dev.tidewater.core.coordinator.load;
 
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.model.Stage;
 import java.util.Arrays;
 

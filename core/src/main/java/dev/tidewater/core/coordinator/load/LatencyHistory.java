@@ -1,10 +1,10 @@
 package dev.tidewater.core.coordinator.load;
 
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.coordinator.view.LatencySample;
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.model.Clock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -2,6 +2,7 @@ package dev.tidewater.core.coordinator.losses;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.retention.PointCatalog;
 import dev.tidewater.core.coordinator.retention.Reach;
 import dev.tidewater.core.ledger.Checkpoint;
@@ -9,12 +10,11 @@ import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.RestorePoint;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Splice;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.resize.Splice;
-import dev.tidewater.core.resize.Takeover;
+import dev.tidewater.core.model.Takeover;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

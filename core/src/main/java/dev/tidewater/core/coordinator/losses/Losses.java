@@ -2,6 +2,7 @@ package dev.tidewater.core.coordinator.losses;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.coordinator.lanes.Lane;
@@ -18,13 +19,12 @@ import dev.tidewater.core.logbook.OutputCount;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.message.CoordinatorMessage.LossNotice;
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.model.Takeover;
 import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.core.resize.Successor;
-import dev.tidewater.core.resize.Takeover;
 import dev.tidewater.core.table.FirstLoads;
 import java.util.List;
 import java.util.Map;

@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.losses;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.log.Log;
@@ -8,11 +9,10 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.logbook.Seal;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Splice;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.resize.Splice;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;

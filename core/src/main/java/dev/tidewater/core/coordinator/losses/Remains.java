@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.losses;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.bridge.Survivors;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.log.Landmark;
@@ -10,7 +11,6 @@ import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.LogbookStore;
 import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.logbook.RestorePoint;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import java.util.ArrayList;

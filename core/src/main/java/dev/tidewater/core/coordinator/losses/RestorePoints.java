@@ -2,6 +2,8 @@ package dev.tidewater.core.coordinator.losses;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tidewater.core.base.BinSet;
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.context.CoordinatorContext;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.retention.PointCatalog;
@@ -17,8 +19,6 @@ import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.logbook.PointId;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.logbook.Seal;
-import dev.tidewater.core.model.BinSet;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.LaneLogs;
 import dev.tidewater.core.model.Layout;

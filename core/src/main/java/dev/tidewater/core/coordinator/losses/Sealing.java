@@ -1,12 +1,12 @@
 package dev.tidewater.core.coordinator.losses;
 
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Landmarks;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Seal;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneLogs;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;

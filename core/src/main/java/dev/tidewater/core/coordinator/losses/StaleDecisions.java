@@ -10,7 +10,7 @@ import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.logbook.Seal;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.resize.Takeover;
+import dev.tidewater.core.model.Takeover;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;

@@ -1,8 +1,8 @@
 package dev.tidewater.core.coordinator.membership;
 
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.runtime.Outbox;
 import dev.tidewater.core.message.CoordinatorMessage.Directions;
-import dev.tidewater.core.model.Clock;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;

@@ -1,6 +1,6 @@
 package dev.tidewater.core.coordinator.membership;
 
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 
 /// What one writer holds in one lane.
 ///

@@ -1,10 +1,10 @@
 package dev.tidewater.core.coordinator.membership;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.message.SilentBrokers;
 import dev.tidewater.core.message.WorkerMessage.Followed;
 import dev.tidewater.core.message.WorkerMessage.Heartbeat;
 import dev.tidewater.core.message.WorkerMessage.Problem;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Site;

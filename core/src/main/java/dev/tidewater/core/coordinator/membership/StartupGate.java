@@ -1,7 +1,7 @@
 package dev.tidewater.core.coordinator.membership;
 
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
-import dev.tidewater.core.model.Clock;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;

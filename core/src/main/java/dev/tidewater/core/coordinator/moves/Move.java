@@ -3,6 +3,8 @@ package dev.tidewater.core.coordinator.moves;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tidewater.core.base.BinSet;
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.cluster.ClusterLedger;
 import dev.tidewater.core.coordinator.cluster.ClusterState;
 import dev.tidewater.core.coordinator.cluster.StoredPlan;
@@ -16,8 +18,6 @@ import dev.tidewater.core.ledger.Marks;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.ledger.Transfer;
 import dev.tidewater.core.message.WorkerMessage.Followed;
-import dev.tidewater.core.model.BinSet;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Step;
 import dev.tidewater.core.wire.SourceTime;

@@ -2,6 +2,8 @@ package dev.tidewater.core.coordinator.moves;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.base.BinSet;
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.cluster.ClusterLedger;
 import dev.tidewater.core.coordinator.cluster.ClusterRecord;
 import dev.tidewater.core.coordinator.cluster.StoredPlan;
@@ -13,8 +15,6 @@ import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.ledger.Tenure;
-import dev.tidewater.core.model.BinSet;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Slot;

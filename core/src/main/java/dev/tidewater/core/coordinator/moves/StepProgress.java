@@ -1,10 +1,10 @@
 package dev.tidewater.core.coordinator.moves;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.cluster.StoredPlan;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.ledger.Transfer;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.plan.Slot;
 import dev.tidewater.core.plan.Step;
 import java.util.BitSet;

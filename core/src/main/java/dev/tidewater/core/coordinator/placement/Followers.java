@@ -2,6 +2,8 @@ package dev.tidewater.core.coordinator.placement;
 
 import static dev.tidewater.core.coordinator.placement.StandbyCandidates.distance;
 
+import dev.tidewater.core.base.BinSet;
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.lanes.LongReplay;
 import dev.tidewater.core.coordinator.load.Absences;
@@ -16,8 +18,6 @@ import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.message.CoordinatorMessage.Roles;
-import dev.tidewater.core.model.BinSet;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import java.util.Comparator;
 import java.util.HashMap;

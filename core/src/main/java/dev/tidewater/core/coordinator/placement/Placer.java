@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.placement;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.load.Loads;
 import dev.tidewater.core.coordinator.membership.LaneShare;
@@ -9,7 +10,6 @@ import dev.tidewater.core.coordinator.membership.StartupGate;
 import dev.tidewater.core.ledger.HungCall;
 import dev.tidewater.core.ledger.StuckInput;
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Site;

@@ -1,7 +1,7 @@
 package dev.tidewater.core.coordinator.placement;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.membership.Member;
-import dev.tidewater.core.model.BinSet;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,5 +1,7 @@
 package dev.tidewater.core.coordinator.planning;
 
+import dev.tidewater.core.base.BinSet;
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.cluster.ClusterLedger;
 import dev.tidewater.core.coordinator.cluster.StoredPlan;
 import dev.tidewater.core.coordinator.load.Absences;
@@ -7,8 +9,6 @@ import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.coordinator.runtime.Every;
-import dev.tidewater.core.model.BinSet;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Planner;

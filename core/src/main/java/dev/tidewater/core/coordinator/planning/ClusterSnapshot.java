@@ -1,7 +1,7 @@
 package dev.tidewater.core.coordinator.planning;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.load.Loads;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.plan.BinLoad;
 import dev.tidewater.core.plan.BinLoad.Freedom;

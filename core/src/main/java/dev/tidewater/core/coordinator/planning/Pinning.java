@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.planning;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.cluster.ClusterLedger;
 import dev.tidewater.core.coordinator.cluster.ClusterRecord;
 import dev.tidewater.core.coordinator.cluster.Pins.Pin;
@@ -7,7 +8,6 @@ import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.coordinator.view.ControlView.PinView;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;

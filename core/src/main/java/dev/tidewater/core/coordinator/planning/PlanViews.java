@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.planning;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.cluster.StoredPlan;
 import dev.tidewater.core.coordinator.load.MoveBudget;
 import dev.tidewater.core.coordinator.moves.Move;
@@ -7,7 +8,6 @@ import dev.tidewater.core.coordinator.moves.Mover;
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.core.ledger.Tenure;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.plan.Plan;

@@ -1,5 +1,7 @@
 package dev.tidewater.core.coordinator.planning;
 
+import dev.tidewater.core.base.BinSet;
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.cluster.ClusterLedger;
 import dev.tidewater.core.coordinator.cluster.ClusterRecord;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
@@ -9,8 +11,6 @@ import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.core.ledger.Tenure;
-import dev.tidewater.core.model.BinSet;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;

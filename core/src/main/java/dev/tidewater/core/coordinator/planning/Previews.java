@@ -1,9 +1,9 @@
 package dev.tidewater.core.coordinator.planning;
 
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Step;
 import java.util.LinkedHashMap;

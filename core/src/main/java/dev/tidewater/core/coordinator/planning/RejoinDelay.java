@@ -1,8 +1,8 @@
 package dev.tidewater.core.coordinator.planning;
 
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
-import dev.tidewater.core.model.Clock;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

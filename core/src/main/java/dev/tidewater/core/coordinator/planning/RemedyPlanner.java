@@ -1,10 +1,10 @@
 package dev.tidewater.core.coordinator.planning;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.control.Remedy;
 import dev.tidewater.core.coordinator.load.Loads;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Planner;
 import dev.tidewater.core.plan.Slot;

@@ -1,11 +1,11 @@
 package dev.tidewater.core.coordinator.planning;
 
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.cluster.ClusterLedger;
 import dev.tidewater.core.coordinator.cluster.ClusterRecord;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.cluster.RefusedException.Kind;
 import dev.tidewater.core.coordinator.view.ScheduleView;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.plan.Daily;
 import dev.tidewater.core.plan.Plan;
 import java.util.Comparator;

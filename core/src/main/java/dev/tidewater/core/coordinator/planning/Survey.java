@@ -2,6 +2,8 @@ package dev.tidewater.core.coordinator.planning;
 
 import static java.util.Objects.requireNonNullElseGet;
 
+import dev.tidewater.core.base.BinSet;
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.cluster.ClusterState;
 import dev.tidewater.core.coordinator.cluster.StoredPlan;
 import dev.tidewater.core.coordinator.lanes.Lane;
@@ -12,8 +14,6 @@ import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.coordinator.moves.Move;
 import dev.tidewater.core.coordinator.moves.Mover;
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.model.BinSet;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.plan.Host;
 import dev.tidewater.core.plan.Slot;

@@ -2,7 +2,7 @@ package dev.tidewater.core.coordinator.resizing;
 
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.JobSpec;
-import dev.tidewater.core.resize.Predecessor;
+import dev.tidewater.core.model.Predecessor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

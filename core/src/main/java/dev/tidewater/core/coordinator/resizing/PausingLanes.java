@@ -2,12 +2,12 @@ package dev.tidewater.core.coordinator.resizing;
 
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.SaveOrder;
 import dev.tidewater.core.ledger.Saving;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.resize.Pause;
-import dev.tidewater.core.savepoint.SaveOrder;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;

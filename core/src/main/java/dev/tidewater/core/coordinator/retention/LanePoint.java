@@ -1,7 +1,7 @@
 package dev.tidewater.core.coordinator.retention;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.logbook.PointId;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.state.CheckpointId;
 import java.util.Map;
 

@@ -1,8 +1,8 @@
 package dev.tidewater.core.coordinator.retention;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Footing;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.Retained;

@@ -2,13 +2,13 @@ package dev.tidewater.core.coordinator.retention;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.PointId;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.logbook.Seal;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import java.util.ArrayList;
 import java.util.Comparator;

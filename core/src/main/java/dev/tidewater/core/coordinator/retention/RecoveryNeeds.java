@@ -1,6 +1,6 @@
 package dev.tidewater.core.coordinator.retention;
 
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.Retained;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.tidewater.core.coordinator.retention;
 
-import dev.tidewater.core.model.Moment;
+import dev.tidewater.core.base.Moment;
 
 /// How things stand with a leader at one round of its janitor.
 ///

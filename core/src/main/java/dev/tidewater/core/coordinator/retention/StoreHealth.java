@@ -1,8 +1,8 @@
 package dev.tidewater.core.coordinator.retention;
 
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.ledger.Reserve;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.DamagedFile;

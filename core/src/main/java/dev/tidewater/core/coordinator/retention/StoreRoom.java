@@ -1,6 +1,6 @@
 package dev.tidewater.core.coordinator.retention;
 
-import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.base.Clock;
 import java.util.stream.Stream;
 
 /// Decides when a restore point has to give way to checkpoints. One goes at a time, and the next only if the store

@@ -1,6 +1,6 @@
 package dev.tidewater.core.coordinator.runtime;
 
-import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.base.Clock;
 
 /// Counts only the time for which the coordinator ran. A pause of its own thus never looks like others' silence.
 public final class AwakeClock implements Clock {

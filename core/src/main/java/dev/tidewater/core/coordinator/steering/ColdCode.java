@@ -2,9 +2,9 @@ package dev.tidewater.core.coordinator.steering;
 
 import static java.util.stream.Collectors.toMap;
 
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
-import dev.tidewater.core.model.Clock;
 import java.util.Map;
 
 /// Knows whose code has yet to be compiled. Code warms up by running, so a process that has had no input is as slow at

@@ -2,6 +2,7 @@ package dev.tidewater.core.coordinator.steering;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.control.Fleet;
 import dev.tidewater.core.coordinator.cluster.Pins;
 import dev.tidewater.core.coordinator.lanes.Lane;
@@ -10,7 +11,6 @@ import dev.tidewater.core.coordinator.membership.LaneShare;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.coordinator.membership.Roster;
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;

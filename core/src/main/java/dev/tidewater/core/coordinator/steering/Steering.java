@@ -1,5 +1,6 @@
 package dev.tidewater.core.coordinator.steering;
 
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.control.Controller;
 import dev.tidewater.core.control.Remedy;
 import dev.tidewater.core.control.Vitals;
@@ -16,7 +17,6 @@ import dev.tidewater.core.coordinator.planning.RemedyPlanner;
 import dev.tidewater.core.coordinator.view.ControlView;
 import dev.tidewater.core.coordinator.view.TopView;
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import java.time.Duration;
 import java.util.ArrayList;

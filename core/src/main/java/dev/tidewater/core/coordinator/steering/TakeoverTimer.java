@@ -1,9 +1,9 @@
 package dev.tidewater.core.coordinator.steering;
 
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.coordinator.membership.Member;
 import dev.tidewater.core.ledger.Tenure;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import java.util.ArrayList;
 import java.util.List;

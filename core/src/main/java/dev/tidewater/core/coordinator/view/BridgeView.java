@@ -1,7 +1,7 @@
 package dev.tidewater.core.coordinator.view;
 
-import dev.tidewater.core.bridge.LateRecords;
-import dev.tidewater.core.bridge.Progress;
+import dev.tidewater.core.progress.LateRecords;
+import dev.tidewater.core.progress.Progress;
 import java.util.List;
 
 /// How far one of the job's bridges has come.

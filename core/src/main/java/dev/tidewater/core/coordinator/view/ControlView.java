@@ -1,6 +1,6 @@
 package dev.tidewater.core.coordinator.view;
 
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package dev.tidewater.core.coordinator.view;
 
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.plan.Step;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package dev.tidewater.core.coordinator.view;
 
+import dev.tidewater.core.model.SavepointSchedule;
 import dev.tidewater.core.savepoint.SavepointRun;
-import dev.tidewater.core.savepoint.SavepointSchedule;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;

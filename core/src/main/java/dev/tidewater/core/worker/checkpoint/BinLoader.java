@@ -2,15 +2,15 @@ package dev.tidewater.core.worker.checkpoint;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.LaneLedger;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Resizing;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.resize.Resizing;
 import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.DamagedCheckpointException;

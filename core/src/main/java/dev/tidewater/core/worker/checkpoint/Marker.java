@@ -2,6 +2,7 @@ package dev.tidewater.core.worker.checkpoint;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.LaneLedger;
@@ -10,7 +11,6 @@ import dev.tidewater.core.ledger.Mark;
 import dev.tidewater.core.ledger.Marks;
 import dev.tidewater.core.ledger.OpenSenders;
 import dev.tidewater.core.ledger.Rollback;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;

@@ -2,15 +2,15 @@ package dev.tidewater.core.worker.checkpoint;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.input.LaneInput;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.SaveOrder;
 import dev.tidewater.core.ledger.Saving;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.LanePlace;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.savepoint.LanePlace;
-import dev.tidewater.core.savepoint.SaveOrder;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.state.StateBackend;
 import dev.tidewater.core.worker.context.WriterContext;

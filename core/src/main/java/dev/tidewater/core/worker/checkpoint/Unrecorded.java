@@ -1,6 +1,6 @@
 package dev.tidewater.core.worker.checkpoint;
 
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.worker.cursor.Cursor;
 import dev.tidewater.core.worker.cursor.Cursors;
 import dev.tidewater.core.worker.holding.BinChanges;

@@ -1,7 +1,7 @@
 package dev.tidewater.core.worker.combine;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.bin.Output;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.wire.Block;
 import dev.tidewater.core.worker.output.AckBarrier;
 import dev.tidewater.core.worker.output.Outlet;

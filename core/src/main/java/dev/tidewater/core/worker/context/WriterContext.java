@@ -1,9 +1,9 @@
 package dev.tidewater.core.worker.context;
 
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.bin.AgendaBudget;
 import dev.tidewater.core.input.EventBlock;
 import dev.tidewater.core.log.Log;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.VersionLoader;
 import dev.tidewater.core.model.Writer;

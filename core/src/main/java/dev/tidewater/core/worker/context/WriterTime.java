@@ -1,11 +1,11 @@
 package dev.tidewater.core.worker.context;
 
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.Link;
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Writer;
 import java.util.ArrayList;

@@ -3,10 +3,10 @@ package dev.tidewater.core.worker.cursor;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.core.input.LaneInput;
+import dev.tidewater.core.ledger.SaveOrder;
 import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.model.LanePlace;
 import dev.tidewater.core.model.SourceOrder;
-import dev.tidewater.core.savepoint.LanePlace;
-import dev.tidewater.core.savepoint.SaveOrder;
 import dev.tidewater.core.state.StateBackend;
 import dev.tidewater.core.worker.holding.Holding;
 import java.util.Collections;

@@ -11,7 +11,7 @@ import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.LaneId;
-import dev.tidewater.core.resize.Splice;
+import dev.tidewater.core.model.Splice;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.schedule.Quantum;

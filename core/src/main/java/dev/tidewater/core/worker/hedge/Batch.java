@@ -1,10 +1,10 @@
 package dev.tidewater.core.worker.hedge;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.bin.Output;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LedgerRecord.Hedged;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.wire.ByteReader;
 import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.core.worker.holding.Holding;

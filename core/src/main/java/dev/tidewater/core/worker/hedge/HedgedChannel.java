@@ -1,8 +1,8 @@
 package dev.tidewater.core.worker.hedge;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.message.CoordinatorMessage.Hedge;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.worker.cursor.Cursor;
 import java.util.HashMap;
 import java.util.List;

@@ -2,6 +2,7 @@ package dev.tidewater.core.worker.hedge;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.Hedges;
@@ -12,7 +13,6 @@ import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.message.CoordinatorMessage.Hedge;
 import dev.tidewater.core.message.Hedging;
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;

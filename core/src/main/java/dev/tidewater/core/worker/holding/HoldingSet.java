@@ -2,7 +2,7 @@ package dev.tidewater.core.worker.holding;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.core.model.BinSet;
+import dev.tidewater.core.base.BinSet;
 import java.util.AbstractCollection;
 import java.util.BitSet;
 import java.util.Iterator;

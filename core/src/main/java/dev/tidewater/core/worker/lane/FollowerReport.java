@@ -2,11 +2,11 @@ package dev.tidewater.core.worker.lane;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.worker.checkpoint.StandbyRenewal;
 import dev.tidewater.core.worker.context.WriterContext;

@@ -1,6 +1,7 @@
 package dev.tidewater.core.worker.lane;
 
 import dev.tidewater.api.guard.Hang;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bridge.SizeLimit;
 import dev.tidewater.core.input.LaneInput;
@@ -13,13 +14,12 @@ import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.BridgeShare;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.core.model.Takeover;
 import dev.tidewater.core.model.VersionSpan;
-import dev.tidewater.core.resize.Takeover;
 import dev.tidewater.core.savepoint.Exporter;
 import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.table.TableCache;

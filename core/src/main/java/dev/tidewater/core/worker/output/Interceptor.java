@@ -1,7 +1,7 @@
 package dev.tidewater.core.worker.output;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.bin.Output;
-import dev.tidewater.core.model.BinSet;
 import java.util.function.IntPredicate;
 
 /// Keeps some of an [Outlet]'s exchange records for a while, and then sends them or something that stands for them.

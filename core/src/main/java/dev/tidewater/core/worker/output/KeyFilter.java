@@ -1,7 +1,7 @@
 package dev.tidewater.core.worker.output;
 
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.model.KeyHash;
 import java.util.BitSet;
 
 /// A set of keys in at most 512 KiB. It may also hold keys that were never added.

@@ -9,7 +9,7 @@ import dev.tidewater.core.log.Log;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.resize.Takeover;
+import dev.tidewater.core.model.Takeover;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.holding.Holding;
 import dev.tidewater.core.worker.holding.Ownership;

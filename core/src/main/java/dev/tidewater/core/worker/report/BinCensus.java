@@ -1,8 +1,8 @@
 package dev.tidewater.core.worker.report;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.message.Usage;
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.worker.holding.BinChanges;
 import dev.tidewater.core.worker.holding.Holding;

@@ -1,8 +1,8 @@
 package dev.tidewater.core.worker.report;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.message.Usage;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Counts;
 import dev.tidewater.core.worker.holding.Holding;
 import dev.tidewater.core.worker.holding.Ownership;

@@ -2,12 +2,12 @@ package dev.tidewater.core.worker.report;
 
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.HiddenFields;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.log.DeadReplica;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.Link;
 import dev.tidewater.core.message.SilentBrokers;
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Site;
 import dev.tidewater.core.worker.context.WriterContext;

@@ -1,11 +1,11 @@
 package dev.tidewater.core.worker.report;
 
+import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.Link;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.Channel;
-import dev.tidewater.core.model.KeyHash;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.SourceOrder;

@@ -2,16 +2,16 @@ package dev.tidewater.core.worker.report;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tidewater.core.base.BinSet;
+import dev.tidewater.core.ledger.SaveOrder;
 import dev.tidewater.core.log.Hole;
 import dev.tidewater.core.log.Landmarks;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.message.CoordinatorMessage.LossNotice;
 import dev.tidewater.core.message.WorkerMessage.Problem;
 import dev.tidewater.core.message.WorkerMessage.Witnessed;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.LaneLogs;
-import dev.tidewater.core.savepoint.SaveOrder;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.lane.LaneWorker;
 import java.util.HashSet;

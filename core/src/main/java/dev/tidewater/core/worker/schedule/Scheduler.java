@@ -1,7 +1,7 @@
 package dev.tidewater.core.worker.schedule;
 
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.log.Lease;
-import dev.tidewater.core.model.Clock;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
 

@@ -1,8 +1,8 @@
 package dev.tidewater.core.worker.tenure;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LedgerRecord;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.worker.context.ControlAppender;
 import dev.tidewater.core.worker.holding.Holding;
 import dev.tidewater.core.worker.holding.Ownership;

@@ -1,10 +1,10 @@
 package dev.tidewater.core.worker.tenure;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Marks;
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.LaneId;

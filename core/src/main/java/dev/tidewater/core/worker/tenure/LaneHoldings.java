@@ -1,9 +1,9 @@
 package dev.tidewater.core.worker.tenure;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.Marks;
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.worker.checkpoint.BinLoader;
 import dev.tidewater.core.worker.context.WriterContext;

@@ -2,12 +2,12 @@ package dev.tidewater.core.worker.tenure;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.Cut;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.Partition;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.worker.context.ControlAppender;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.holding.BinChanges;

@@ -3,13 +3,13 @@ package dev.tidewater.core.coordinator.frontier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.Fixtures;
 import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.message.Hedging;
 import dev.tidewater.core.message.Relayed;
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.wire.Control;

@@ -2,9 +2,9 @@ package dev.tidewater.core.coordinator.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.Fixtures;
 import dev.tidewater.core.message.Closing;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.plan.PaceLimits;
 import dev.tidewater.core.plan.Slot;

@@ -2,13 +2,13 @@ package dev.tidewater.core.coordinator.losses;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.core.bridge.Progress;
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.ledger.Rejections;
 import dev.tidewater.core.ledger.Rewinds;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.progress.Progress;
 import dev.tidewater.core.state.CheckpointId;
 import java.util.List;
 import java.util.Map;

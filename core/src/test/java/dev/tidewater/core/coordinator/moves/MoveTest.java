@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.Fixtures;
 import dev.tidewater.core.coordinator.Rig;
@@ -23,7 +24,6 @@ import dev.tidewater.core.ledger.LedgerRecord.Unfollow;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.log.Slice;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.plan.Plan;

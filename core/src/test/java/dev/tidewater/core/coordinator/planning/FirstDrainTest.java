@@ -4,12 +4,12 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.summingDouble;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.Rig;
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.core.message.Usage;
 import dev.tidewater.core.message.WorkerMessage;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import java.util.Collections;
 import java.util.List;

@@ -3,6 +3,7 @@ package dev.tidewater.core.coordinator.planning;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.Fixtures;
 import dev.tidewater.core.coordinator.Rig;
@@ -12,7 +13,6 @@ import dev.tidewater.core.coordinator.view.PlanView;
 import dev.tidewater.core.coordinator.view.ScheduleView;
 import dev.tidewater.core.ledger.LedgerRecord.Follow;
 import dev.tidewater.core.ledger.LedgerRecord.Unfollow;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
 import dev.tidewater.core.model.Stage;

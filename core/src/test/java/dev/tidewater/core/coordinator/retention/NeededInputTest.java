@@ -3,12 +3,12 @@ package dev.tidewater.core.coordinator.retention;
 import static dev.tidewater.core.coordinator.retention.NeededInput.PIN_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.Fixtures;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Tenure;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.CheckpointId;

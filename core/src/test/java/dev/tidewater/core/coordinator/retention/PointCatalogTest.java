@@ -3,15 +3,15 @@ package dev.tidewater.core.coordinator.retention;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.LONG;
 
-import dev.tidewater.core.bridge.Progress;
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.ledger.Rejections;
 import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.logbook.PointId;
 import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.logbook.Seal;
-import dev.tidewater.core.model.Clock;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.progress.Progress;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;

@@ -2,9 +2,9 @@ package dev.tidewater.core.coordinator.retention;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.Moment;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Formats;
-import dev.tidewater.core.model.Moment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

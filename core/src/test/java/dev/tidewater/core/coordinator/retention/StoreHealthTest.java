@@ -2,7 +2,7 @@ package dev.tidewater.core.coordinator.retention;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.state.DamagedFile;

@@ -3,7 +3,7 @@ package dev.tidewater.core.worker.schedule;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.tidewater.core.model.Clock;
+import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.worker.schedule.Scheduler.Mode;
 import java.util.ArrayList;
 import java.util.Collections;

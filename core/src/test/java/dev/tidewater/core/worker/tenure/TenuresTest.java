@@ -3,10 +3,10 @@ package dev.tidewater.core.worker.tenure;
 import static dev.tidewater.core.worker.WorkerRig.SELF;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.MemoryLog;
-import dev.tidewater.core.model.BinSet;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.worker.Echo;
 import dev.tidewater.core.worker.WorkerRig;
