@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.core.model.Stage;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -94,8 +95,17 @@ class EvacuationTest {
         assertThat(trioOf("scores", 0)).isEqualTo(trioOf("in", 0)).containsExactlyInAnyOrder(6, 7, 8);
     }
 
+    /// The first trio is apart, as in a larger cluster or a job of 0.6.0, unless there is no other.
     private void place(String racks) {
-        orders.putAll(Placement.of(layout, sites(racks)));
+        List<Site> all = sites(racks);
+        orders.putAll(Placement.of(layout, all.subList(0, Placement.REPLICAS)));
+        if (all.size() > Placement.REPLICAS) {
+            Map<Partition, List<Integer>> rest = Placement.of(layout, all.subList(Placement.REPLICAS, all.size()));
+            layout.lanes().stream()
+                    .filter(lane -> layout.stage(lane.stage()).kind() == Stage.Kind.SOURCE)
+                    .flatMap(lane -> Placement.partitionsOf(layout, lane).stream())
+                    .forEach(partition -> orders.put(partition, requireNonNull(rest.get(partition))));
+        }
     }
 
     private Map<Partition, List<Integer>> evacuate(String racks, Set<Integer> left) {
