@@ -112,7 +112,7 @@ A third reader did the same at about 120 events a second, on seven shared cores 
 
 | Promise | Checked by |
 |---|---|
-| Later stages get each value once and in order, although standbys hedge. | `relay/asking.py`, which pauses workers for 0.1 to 20 s, and meanwhile kills, empties or cuts off that worker, another, a broker or the leader |
+| Later stages get each value once and in order, although standbys hedge. | `relay/asking.py`, which pauses workers for 0.1 to 20 s, and meanwhile kills or empties a worker, cuts off the late one, or kills or pauses a broker or the leader |
 | Under the default partitioning, a key's events count in the order of their times. | The same, in which a fifth of the keys go to any partition for half of the time |
 | Each value gets one result of its call, in its key's order. Every attempt has the same id, and replays see the same answer. | The same, with a service that fails, hangs and never repeats an answer |
 | An erasure drops values, open windows and open calls at one time in each lane, and touches no other key. | The same, also in savepoints |
@@ -134,6 +134,7 @@ The model found each of ten faults that were planted in a good record, such as a
 | 731645d4 | That seed again, and then seed 307111 | **No verdict.** Beside two other clusters, the first's brokers did not answer `create` in time. The second was stopped to free the cores. |
 | 731645d4 | `asking 307109 --sick`, with an upgrade and a resize: 79,151 inputs, 4,649 hedges, 71 rejects, 5 erasures | No fault |
 | b3bddc35 | `asking 307110 --sick`, with strands, 80 kB for each key and 256m for each worker: 111,834 inputs, 31 rejects, 4 erasures and a resize | No fault in the other stages' results or ordinals. It was cut short, so its calls, savepoint, tenures and acknowledgements were not judged. |
+| 1d8bc9c1 | `asking 307112 --sick`, with strands and that much state, an upgrade and a restore from a final savepoint: 41,011 inputs, at least 4,471 hedges, 5,123 calls, 34 rejects, 4 erasures | No fault |
 
 731645d4 is 59993365 before a rebase, and b3bddc35 is a draft that gives new jobs strands.
 
