@@ -44,6 +44,9 @@ final class Check {
     /// Going back raises every bin's generation by about twice this, and a run's moves raise it by far less.
     static final long GENERATIONS_SKIPPED = 5_000;
 
+    /// Of the first stage in all, in a new job with under 1,024 bins.
+    static final int STRANDS = 4096;
+
     /// A demoted worker that takes longer than this to release its bins is evicted.
     static final long HANDOVER_MS = 500;
 
@@ -52,6 +55,7 @@ final class Check {
     final List<String> notes = new ArrayList<>();
     final Map<Bin, TreeMap<Long, JsonNode>> tenures = new HashMap<>();
     final Map<Model.Output, Bin> homes = new HashMap<>();
+    private int firstBins;
 
     static void main(String[] args) throws IOException {
         Path folder = Path.of(args[0]);
@@ -179,6 +183,7 @@ final class Check {
                 fail(Claim.ONE_OWNER, "a generation has two tenures: " + tenure);
             }
         }
+        firstBins = (int) tenures.keySet().stream().filter(bin -> bin.stage == 0).count();
         tenures.forEach((bin, history) -> {
             long endMs = 0;
             JsonNode before = null;
@@ -223,7 +228,7 @@ final class Check {
     }
 
     void sentInItsTenure(Row row, Position at) {
-        JsonNode tenure = tenures.getOrDefault(at.bin, new TreeMap<>()).get(at.generation);
+        JsonNode tenure = tenures.getOrDefault(binOf(at), new TreeMap<>()).get(at.generation);
         if (tenure == null || isPast(tenure, at)) {
             fail(Claim.ONE_OWNER, row.topic() + ": " + at + " is past " + tenure);
         } else if (!holds(tenure, row.topic(), at)) {
@@ -238,7 +243,7 @@ final class Check {
     /// The manual has one exception: filling in after a fence.
     void notBefore(JsonNode tenure, Row row, Position at, Claim claim) {
         if (at.timeMs >= number(tenure, "fromMs")) return;
-        if (tenures.get(at.bin).headMap(at.generation).values().stream().anyMatch(t -> toMs(t) >= at.timeMs && fenced(t))) {
+        if (tenures.get(binOf(at)).headMap(at.generation).values().stream().anyMatch(t -> toMs(t) >= at.timeMs && fenced(t))) {
             count("outputs filled in after a fence");
         } else fail(claim, row.topic() + ": " + at + " is before " + tenure);
     }
@@ -247,11 +252,29 @@ final class Check {
     /// rejects first, then its stage's sinks. A fenced tenure's `toOrdinals` may leave out only what it sent by its
     /// `checkpointedMs`.
     private boolean holds(JsonNode tenure, String topic, Position at) {
-        int channel = channel(topic);
+        int channel = series(tenure, topic, at);
         if (at.ordinal < tenure.get("fromOrdinals").get(channel).asLong()) return false;
         if (tenure.get("toMs").isNull() || at.ordinal < tenure.get("toOrdinals").get(channel).asLong()) return true;
         count("outputs that their tenure's ordinals leave out");
         return fenced(tenure) && at.timeMs <= number(tenure, "checkpointedMs");
+    }
+
+    /// A header of the first stage names a strand: its bin's number plus the strand's times the stage's bins.
+    Bin binOf(Position at) {
+        return at.bin.stage == 0 ? new Bin(0, at.bin.bin % firstBins) : at.bin;
+    }
+
+    /// Where a tenure lists the ordinals of an output's strand. Those of each sink's further strands come last.
+    int series(JsonNode tenure, String topic, Position at) {
+        int strand = at.bin.stage == 0 ? (int) (at.bin.bin / firstBins) : 0, channel = channel(topic);
+        if (strand == 0) return channel;
+        int further = STRANDS / firstBins - 1;
+        if (channel == 0 || strand > further) {
+            fail(Claim.ONE_OWNER, topic + ": " + at + " names no strand");
+            return channel;
+        }
+        count("checks of outputs of further strands");
+        return tenure.get("fromOrdinals").size() - (tenure.get("sinks").asInt() - channel) * further + strand - 1;
     }
 
     static int channel(String topic) {

@@ -360,7 +360,7 @@ final class Verdict {
     private void sender(Row row) {
         var at = Check.Position.of(row);
         check.headerFits(row, at);
-        var history = check.tenures.get(at.bin());
+        var history = check.tenures.get(check.binOf(at));
         boolean replayed = history.tailMap(at.generation() + Check.GENERATIONS_SKIPPED).values().stream()
                 .anyMatch(tenure -> Check.number(tenure, "fromMs") <= at.timeMs());
         JsonNode tenure = history.get(at.generation());
@@ -373,15 +373,15 @@ final class Verdict {
 
     /// Whether the next tenure that the history has began with going back.
     boolean cutShort(Check.Position at) {
-        return check.tenures.get(at.bin()).higherKey(at.generation()) instanceof Long next
+        return check.tenures.get(check.binOf(at)).higherKey(at.generation()) instanceof Long next
                 && next > at.generation() + Check.GENERATIONS_SKIPPED;
     }
 
     /// Whether the script put the bin's own ledger back to before the consumer had heard of this generation.
     boolean grantLost(Check.Position at) {
-        long lane = Check.number(check.tenures.get(at.bin()).firstEntry().getValue(), "lane");
+        long lane = Check.number(check.tenures.get(check.binOf(at)).firstEntry().getValue(), "lane");
         String ledger = at.bin().stage() == 0 ? run.ledger(lane + 1) : "a later stage's ledger";
-        return run.damage.stream().anyMatch(damage -> damage.hit(ledger) && heard(damage, at.bin()).generation() < at.generation());
+        return run.damage.stream().anyMatch(damage -> damage.hit(ledger) && heard(damage, check.binOf(at)).generation() < at.generation());
     }
 
     /// Whether the tenure ended within the part of the cluster's ledger that the script took. Logical time may lag, so
@@ -401,7 +401,7 @@ final class Verdict {
         return heard.computeIfAbsent(damage, _ -> run.live.stream()
                         .filter(row -> !row.topic().equals(Row.INPUT) && row.seenUs() / 1000 < damage.fromMs)
                         .filter(row -> incarnation(row) == run.lastIncarnation()).map(Check.Position::of)
-                        .collect(Collectors.toMap(Check.Position::bin, at -> at, BinaryOperator.maxBy(order))))
+                        .collect(Collectors.toMap(check::binOf, at -> at, BinaryOperator.maxBy(order))))
                 .getOrDefault(bin, new Check.Position(bin, 0, 0, 0));
     }
 
@@ -413,8 +413,8 @@ final class Verdict {
                 .mapToLong(clock -> Math.abs(Check.number(clock, "offMs"))).filter(offMs -> offMs <= FOLLOWED_MS).sum();
     }
 
-    private static boolean admits(JsonNode tenure, Row row, Check.Position at) {
-        int channel = Check.channel(row.topic());
+    private boolean admits(JsonNode tenure, Row row, Check.Position at) {
+        int channel = check.series(tenure, row.topic(), at);
         return at.ordinal() >= tenure.get("fromOrdinals").get(channel).asLong()
                 && (at.ordinal() < tenure.get("toOrdinals").get(channel).asLong() || !tenure.get("toExact").asBoolean());
     }
