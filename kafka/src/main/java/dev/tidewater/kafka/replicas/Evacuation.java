@@ -20,8 +20,8 @@ import org.apache.kafka.common.errors.InvalidReplicaAssignmentException;
 
 /// Finds other brokers for the partitions that some brokers hold, and leaves all else where it is.
 ///
-/// A lane's partitions go together, to a trio that the job uses already or to one of idle brokers. As in [Placement],
-/// input and exchanges share a trio only if they must. No partition ends up in fewer racks.
+/// A lane's partitions go together, to a trio that the job uses already or to one of idle brokers. Input goes to
+/// a trio that is apart only if it must. No partition ends up in fewer racks.
 public final class Evacuation {
     /// A trio that may take lanes, and what it has so far.
     private static final class Refuge {
@@ -38,8 +38,9 @@ public final class Evacuation {
             laterLanes += isSource ? 0 : 1;
         }
 
-        boolean hasOtherKind(boolean isSource) {
-            return (isSource ? laterLanes : sourceLanes) > 0;
+        /// A trio that has both kinds already is not apart, and takes its share of input.
+        boolean isKeptFrom(boolean isSource) {
+            return isSource ? laterLanes > 0 && sourceLanes == 0 : sourceLanes > 0;
         }
     }
 
@@ -121,7 +122,7 @@ public final class Evacuation {
                 Trios.SIZE, present.stream().mapToLong(this::racks).max().orElseThrow());
         Refuge refuge = refuges.values().stream()
                 .filter(each -> racks(each.brokers) >= leastRacks)
-                .min(comparing((Refuge each) -> each.hasOtherKind(isSource))
+                .min(comparing((Refuge each) -> each.isKeptFrom(isSource))
                         .thenComparing(each -> present.stream().noneMatch(order -> order.containsAll(each.brokers)))
                         .thenComparingInt(each -> each.sourceLanes + each.laterLanes))
                 .orElseThrow(() -> new InvalidReplicaAssignmentException(

@@ -50,6 +50,18 @@ class EvacuationTest {
     }
 
     @Test
+    void withNoBrokersApartTheOtherTriosShareTheLanes() {
+        for (int lane = 0; lane < 3; lane++) {
+            orders.putAll(Placement.of(layout, sites("abcabcabc")));
+            evacuate("abcabcabc", trioOf("in", lane));
+
+            assertThat(IntStream.range(0, LANES).boxed().collect(groupingBy(each -> trioOf("in", each), counting())))
+                    .hasSize(2)
+                    .allSatisfy((_, lanes) -> assertThat(lanes).isBetween(8L, 10L));
+        }
+    }
+
+    @Test
     void theExchangesGoToBrokersThatHaveBeenAdded() {
         place("abcabc");
         Map<Partition, List<Integer>> moves = evacuate("abcabcabc", trioOf("alerts", 0));
