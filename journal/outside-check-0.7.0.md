@@ -137,7 +137,7 @@ The model found each of ten faults that were planted in a good record, such as a
 | 1d8bc9c1 | `asking 307112 --sick`, with strands and that much state, an upgrade and a restore from a final savepoint: 41,011 inputs, at least 4,471 hedges, 5,123 calls, 34 rejects, 4 erasures | No fault |
 | ede138d9 | `asking 307113 --old`: 56,751 inputs, 3,726 hedges, 2,626 calls, 3 erasures | No fault |
 | ede138d9 | `all-faults.py 307107 --partitioning any --rate 400`: 138,675 inputs, 39 crashes, 12 wrong clocks, 2 lost logs | The checker crashed, since it took a strand for a bin. Once mended, it found no fault in the same record. `DoctorVerdict` still crashes after 25 planted faults. |
-| ede138d9 | `chaos --job operators --seed 9`: 20 faults, 710,938 inputs | Output resumed. **Some bridged records counted 200 ms late:** [clocks-6](bugs/clocks-6.md). |
+| ede138d9 | `chaos --job operators --seed 9`: 20 faults, 710,938 inputs | Output resumed. **Some bridged records counted 200 ms late:** [clocks-8](bugs/clocks-8.md). |
 
 731645d4 is 59993365 before a rebase, and b3bddc35 is a draft that gives new jobs strands.
 

@@ -1,6 +1,6 @@
 # backlog-7: A job with large state does not catch up after many faults
 
-**Two causes are fixed.** At ede138d9, output resumed 45 s after the last fault of seed 9, but that seed now draws other faults, and the run failed for [clocks-6](clocks-6.md).
+**Two causes are fixed.** At ede138d9, output resumed 45 s after the last fault of seed 9, but that seed now draws other faults, and the run failed for [clocks-8](clocks-8.md).
 
 - **Found by** `chaos --job operators --seed 9` at 7e1b9321, at its default 4,000 events/s on 16 cores. The simulator's tests ran beside it at a low priority during the faults, and for two thirds of the wait after them. Two earlier runs on starved cores did not resume in time either.
 - **How it showed.** Two minutes after the twentieth fault, three of four workers were 120 to 154 s behind and losing ground, with threads about 80% busy. Steps waited for capacity. All 1,670,287 inputs were counted once in the end, and every output was right.
