@@ -24,6 +24,8 @@ final class Broker {
     long metadataAskedNs;
     /// When the first since then was sent, or `Long.MAX_VALUE` if none was. `Long.MIN_VALUE` until it has answered one.
     long unansweredSinceNs = Long.MIN_VALUE;
+    /// When its metadata was first wanted, whether or not it could be reached.
+    long firstAskedNs = Long.MAX_VALUE;
 
     private long lostLeadershipNs;
 

@@ -192,13 +192,25 @@ final class Routes {
         awaitsAllUntilNs = time.nowNs() + SILENT_AFTER_NS;
     }
 
-    /// The silent brokers, while a sign of a loss waits for their word.
+    /// The silent brokers, while a sign of a loss waits for their word. Each has had time to give it.
     List<String> awaitedBrokers() {
-        return time.nowNs() < awaitsAllUntilNs ? silentBrokers() : List.of();
+        long nowNs = time.nowNs();
+        return nowNs < awaitsAllUntilNs
+                ? names(askSilent().stream().filter(broker -> broker.firstAskedNs < nowNs - SILENT_AFTER_NS))
+                : List.of();
     }
 
     /// See [dev.tidewater.core.log.Log#silentBrokers].
     List<String> silentBrokers() {
+        return names(askSilent().stream());
+    }
+
+    private static List<String> names(Stream<Broker> brokers) {
+        return brokers.map(Broker::toString).sorted().toList();
+    }
+
+    /// Returns the silent brokers, and asks them again once a second.
+    private List<Broker> askSilent() {
         long nowNs = time.nowNs();
         List<Broker> silent = live.values().stream()
                 .filter(broker -> broker.unansweredSinceNs < nowNs - SILENT_AFTER_NS)
@@ -207,7 +219,7 @@ final class Routes {
             silentDueNs = nowNs + SECOND;
             silent.forEach(this::ask);
         }
-        return silent.stream().map(Broker::toString).sorted().toList();
+        return silent;
     }
 
     private List<Integer> silentSince(Collection<Integer> ids, long timeNs) {
@@ -232,6 +244,7 @@ final class Routes {
 
     /// Returns whether the broker had a free connection.
     private boolean ask(Broker broker) {
+        broker.firstAskedNs = Math.min(broker.firstAskedNs, time.nowNs());
         Connection connection = broker.metadata.free();
         if (connection != null) {
             long sentNs = time.exactNs();
