@@ -4,8 +4,8 @@
 when a log goes back. `chaos` steps clocks, but shares the engine's rules. A model that wrote none of the product's code made this check from the manual.
 
 ```sh
-experiments/outside-check/all-faults.py RELEASE SEED
-experiments/outside-check/run-java RELEASE DoctorVerdict RECORD/any     # tests the checker on a kept record
+testing/outside-check/all-faults.py RELEASE SEED
+testing/outside-check/run-java RELEASE DoctorVerdict RECORD/any     # tests the checker on a kept record
 ```
 
 The first command runs the fleet job twice, with the default partitioning and with `java`. Each run has three brokers, two coordinators and three workers. Kafka's own producer sends 2,000 events a second for uneven keys,
@@ -217,8 +217,8 @@ The kept record passed once its one demotion had been copied in from the log. No
 `--aim` replaces the random faults by a scene of `aimed.py`:
 
 ```sh
-JAVA_OPTIONS=-Dvehicles=2000000 experiments/outside-check/all-faults.py RELEASE SEED --aim repinned --rate 3000
-experiments/outside-check/all-faults.py RELEASE SEED --aim demoted
+JAVA_OPTIONS=-Dvehicles=2000000 testing/outside-check/all-faults.py RELEASE SEED --aim repinned --rate 3000
+testing/outside-check/all-faults.py RELEASE SEED --aim demoted
 ```
 
 - **`repinned`** waits until a standby's pin has moved, and kills the owner. As the successor next writes to that lane's store, it is killed, or killed and emptied, or all workers are, or its files are emptied while it runs.

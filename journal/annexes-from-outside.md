@@ -6,7 +6,7 @@ All ran before the counts had `fromOffset`, and the script's use of that field h
 
 ## Losses
 
-`experiments/fault-scripts/going-back/resized` runs a job that lists each key's inputs in a source, in timers, in a later stage and behind a bridge. It puts an old copy of the broker's files back, and does what `accept-loss` advises.
+`testing/fault-scripts/going-back/resized` runs a job that lists each key's inputs in a source, in timers, in a later stage and behind a bridge. It puts an old copy of the broker's files back, and does what `accept-loss` advises.
 It then compares each list, and the output that stands by the manual's rule.
 
 | Kafka went back | The way on | Inputs left, and lost | Verdict |

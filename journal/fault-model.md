@@ -70,7 +70,7 @@ It [now waits](bugs/brokers-2.md#what-ended-it). [appends-3](bugs/appends-3.md) 
 |---|---|---|
 | K2-7 | Both records are read, and `dropRepeats` passes one. | `RenumberedBatchTest`, `DropRepeatsTest.stateFollowsTheIdsOfOneInterval` |
 | K2-2 | A loss behind any stored landmark is reported. | `AcceptedLossTest.aLossAfterAStoredLandmarkIsReportedThoughEveryProcessHasEnded` |
-| brokers-2 | The brokers start, and the job reports the loss: 1,049 of 2,066 records in one run. | `two-snapshots` in `experiments/fault-scripts/brokers` |
+| brokers-2 | The brokers start, and the job reports the loss: 1,049 of 2,066 records in one run. | `two-snapshots` in `testing/fault-scripts/brokers` |
 | history-4 | The copy is exact, and `verify` names it. | `ForgetfulBrokerTest.aLateRequestLandsAsAnExactRepeatIfTheExpiryIsLoweredWhileItIsUnderWay`, `VerifierTest.namesADoubledOutput` |
 | K2-6 | The bin is not loaded, and the file is named. | `RepairTest.bytesThatGoBadAfterTheirCheckAreNeverLoadedAndTheirFileIsNamed`, `DamagedStoreTest` |
 | K2-8 | The gap is listed. | `RollbackTest.outputThatIsOlderThanEveryPointIsListedAsAGap` |

@@ -1,6 +1,6 @@
 # Going back, with a second fault
 
-[Going back](going-back.md) was read for holes, and then run on real clusters with further faults. `experiments/fault-scripts/going-back` has the scenes.
+[Going back](going-back.md) was read for holes, and then run on real clusters with further faults. `testing/fault-scripts/going-back` has the scenes.
 Its job has misplaced records, timers, a later stage and a bridge, and its model counts the surviving input by itself.
 
 ## A point without its files

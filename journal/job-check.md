@@ -43,7 +43,7 @@ Every change to an existing test or checker from `37ff8eb` to `acde278` was read
 
 ## Release 0.3.0
 
-The jobs and scripts are in [`own-jobs`](../experiments/outside-check/own-jobs). Each case ran once, at `9bce638` unless another commit is named, on a
+The jobs and scripts are in [`own-jobs`](../testing/outside-check/own-jobs). Each case ran once, at `9bce638` unless another commit is named, on a
 machine with two to four times more work than processors. **No output was wrong and no state was lost.**
 
 | Script | Case | Result |

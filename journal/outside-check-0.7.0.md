@@ -1,7 +1,7 @@
 # The check from outside, for 0.7.0
 
 Somebody who wrote none of the code recorded what stock clients sent and got back under faults, and held that against models that have none of the engine's classes.
-All runs had four cores of a machine whose load was three to five times its cores, so they say nothing about latency. The scripts are in `experiments/outside-check` and `experiments/fault-scripts`.
+All runs had four cores of a machine whose load was three to five times its cores, so they say nothing about latency. The scripts are in `testing/outside-check` and `testing/fault-scripts`.
 
 ## What is promised anew
 

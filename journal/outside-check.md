@@ -2,7 +2,7 @@
 
 `chaos` and `verify` share a reference run and a header decoder with the product. A mistake in either would pass both.
 So the claims of the README and the manual were listed without reading the engine's code, and checked by
-[a harness](../experiments/outside-check) that has none of Tidewater's classes on its class path.
+[a harness](../testing/outside-check) that has none of Tidewater's classes on its class path.
 
 The checks of [0.3.0](#release-030) and [0.2.0](#release-020) have sections of their own. For 0.1.0:
 
@@ -133,7 +133,7 @@ input or had a wrong output, except where all brokers' disks were put back on pu
 
 Each cluster had ten VMs: a client, three brokers, SeaweedFS, two coordinators and three workers, with one to three cores each. It was
 `synced`, took 1,000 events/s, and had its bins moved throughout. `host.sh SCENE` is given to all ten at once, and
-[the scenes](../experiments/outside-check/scenes.sh) fail unless the cluster is well within three minutes. A *cut* takes the power of all
+[the scenes](../testing/outside-check/scenes.sh) fail unless the cluster is well within three minutes. A *cut* takes the power of all
 nine servers and drops unsynced writes. The *partitions* are five in 64 s, one of them one-way and one between brokers.
 Four clusters side by side take 19 minutes.
 
@@ -237,7 +237,7 @@ releases were not matched with steps.
 ## Method
 
 ```sh
-cd experiments/outside-check
+cd testing/outside-check
 ./run.py RELEASE FOLDER --seed 34412                                 # one machine; host.sh runs it on several
 more="--rate 2000 --calm 0 --upgrades spelling --transactions"
 ./run.py RELEASE FOLDER --seed 52661 $more --at-commit --seconds 300

@@ -28,7 +28,7 @@ The ledger's account of stuck inputs changes only when a result comes. A result 
 
 ## What it costs
 
-These are single runs of `experiments/fault-scripts/stuck-inputs/run`, on four cores of a busy machine. Every output was right.
+These are single runs of `testing/fault-scripts/stuck-inputs/run`, on four cores of a busy machine. Every output was right.
 
 | Input | Workers | From sending it until its bin was parked |
 |---|--:|--:|

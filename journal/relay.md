@@ -72,4 +72,4 @@ The one failure was a loss that had nothing to do with the relay. A handoff in a
 The scenes of `RelayTest` find the first two, and one more in which a record from before a rollback counts. `RelayedRecordsTest` finds the third. A run of `chaos` with twelve faults of leaders, links and workers kept every promise.
 
 The first rolling upgrade from 0.6.0 under the outside check failed, though not in its output. The last old worker was cut off and evicted, the format rose three seconds later, and that worker stopped when it came back.
-An evicted old worker now holds the format for a minute, unless it is replaced. The same run, `experiments/outside-check/relay/run.py` with `71 --sick --partitioning java --rounds 12 --old`, then kept every promise.
+An evicted old worker now holds the format for a minute, unless it is replaced. The same run, `testing/outside-check/relay/run.py` with `71 --sick --partitioning java --rounds 12 --old`, then kept every promise.

@@ -1,6 +1,6 @@
 # The outside check of 0.5.0
 
-A model that wrote none of the product's code ran [all-faults.py](../experiments/outside-check/README.md). The tables have every run that it made.
+A model that wrote none of the product's code ran [all-faults.py](../testing/outside-check/README.md). The tables have every run that it made.
 
 **On cc6f4eae, every promise was kept with both partitionings,** under load and moves, through crashes, wrong clocks and two lost logs.
 **All four of its runs with a resize failed,** because the resize did not take over in time. No run had an unexplained loss or a wrong answer.

@@ -7,7 +7,7 @@ They ran at 3f78c854, or at cb1621e3, which differs from it only by [one fix](bu
 | Check | Commit | Result |
 |---|---|---|
 | The 89 scripts of the outside tests of 0.5.0 | 3f78c854 | 84 passed. The other five are outdated. Four cannot set their fault up, and that of lanes-2 judges answers which `accept-loss` abandons. |
-| The 61 of `experiments/fault-scripts/run` | 3f78c854 | 58 passed. `bad-batch` shows [late-2](bugs/late-2.md). `history-through-kills.sh` had two more late records than it allows, probably because its sender started slowly. `old-and-empty-disks` timed out in its set-up. Those two had passed at e024d987, where `compacted#down` had failed once. |
+| The 61 of `testing/fault-scripts/run` | 3f78c854 | 58 passed. `bad-batch` shows [late-2](bugs/late-2.md). `history-through-kills.sh` had two more late records than it allows, probably because its sender started slowly. `old-and-empty-disks` timed out in its set-up. Those two had passed at e024d987, where `compacted#down` had failed once. |
 | The 59 scripts of earlier bugs | 3f78c854 | All passed. |
 | Upgrades under load, with a checker of their own | 3f78c854 | Eleven scenes held: rolling and stopped ones from 0.5.0 with resized and restored jobs, its live and final savepoints, and stopped ones from the four earlier releases. In the twelfth, 0.5.0 could not take its offline savepoint. That scene had held at 5a37f674. |
 | A record of clients' requests under faults | Both | All three runs held. They left out steps for lack of time. The checker covers 46 of 212 listed promises wholly, and 42 in part. |

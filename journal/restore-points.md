@@ -48,10 +48,10 @@ every 14 s. The longest single step was 158 ms for the first point and 90 ms for
 
 | Run | Result |
 |---|---|
-| `store-power-cut.sh` in `experiments/fault-scripts/restore-points`: 40 s of retention, the store's last writes emptied, and the workers' disks gone | All 3,800 counts were right. |
+| `store-power-cut.sh` in `testing/fault-scripts/restore-points`: 40 s of retention, the store's last writes emptied, and the workers' disks gone | All 3,800 counts were right. |
 | The same on a store that 0.4.0 left, with its default retention | All 1,300 counts were right. No input had been trimmed, so this shows that the store opens, and not that a reserve was needed. |
 | `cloned-disk.sh`, with the clone first and then second | The original's counts were right. The clone that came second changed no byte of the store. |
-| `experiments/outside-check/lost-logs.sh`: the fleet job at 2,000 events/s with moves, and a worker killed in each replay. All of Kafka, a source and a sink went back in turn | 707,037 outputs equalled the outside model's, and 43 more were listed as abandoned. The source had hardly grown before its loss, so this run tested little lost input. |
+| `testing/outside-check/lost-logs.sh`: the fleet job at 2,000 events/s with moves, and a worker killed in each replay. All of Kafka, a source and a sink went back in turn | 707,037 outputs equalled the outside model's, and 43 more were listed as abandoned. The source had hardly grown before its loss, so this run tested little lost input. |
 | The same with an exchange, a source and a lane's ledger | 795,682 outputs equalled the model's, and 17,226 more were listed as abandoned. |
 | `Rewinding.trimmed`, 80 seeds | All passed. |
 

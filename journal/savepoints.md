@@ -55,7 +55,7 @@ A cursor takes the snapshots of all its bins in one step, so a thread with tens 
 
 | Run | Result |
 |---|---|
-| `experiments/fault-scripts/savepoints/kills.sh` | Six savepoints equalled its model, after up to 530,991 events. The stopped job's output was exactly that of the input before T. |
+| `testing/fault-scripts/savepoints/kills.sh` | Six savepoints equalled its model, after up to 530,991 events. The stopped job's output was exactly that of the input before T. |
 | 147,456 bins on two workers, with the store and the savepoint on SeaweedFS | Two savepoints of 51 MiB took about a minute each, and `verify` passed. |
 | The four rules in `sim/mutations` | Seeds 0, 19, 52 and 256 noticed their removal. |
 

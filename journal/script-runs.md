@@ -11,7 +11,7 @@ No script's limits or workload were changed. Every run from bab0f14c on is liste
 |---|---|--:|
 | The 10 scripts of outside services | `leader-clock-ahead.py`, `timestamp-type-reset.py` | 8 |
 | The 81 older scripts of bugs | brokers-1, connectors-1, 3 and 8, history-2, storage-8, jobs-1 to 5 | 70 |
-| The 43 rows of `experiments/fault-scripts` | `remounted-disks`, `false-loss`, `five-one-away`, `unequal-tails`, `unmounted-disks`, `forgotten-fence`, `late-request`, `killed-past-retention.sh`, and `size-limit.sh` for a source | 34 |
+| The 43 rows of `testing/fault-scripts` | `remounted-disks`, `false-loss`, `five-one-away`, `unequal-tails`, `unmounted-disks`, `forgotten-fence`, `late-request`, `killed-past-retention.sh`, and `size-limit.sh` for a source | 34 |
 | The 12 scenes of [upgrades](upgrade-check.md) | The rolling ones, from all four releases | 8 |
 | The 21 scripts of the faults of 0.1.0 | | 21 |
 | Going back, tables, logins, tiered storage and the smaller upgrades | | 17 |

@@ -13,9 +13,9 @@ not recur, before or after, so its cause is still unknown.
 ## Method
 
 ```sh
-experiments/outside-check/run.py RELEASE FOLDER --seed 9203 --seconds 0 \
+testing/outside-check/run.py RELEASE FOLDER --seed 9203 --seconds 0 \
     --set standbys=1 --set threads=2 --set worker-memory=400m      # the calm phase, with no faults
-experiments/outside-check/run-java RELEASE Timeline FOLDER         # latency by span and half second
+testing/outside-check/run-java RELEASE Timeline FOLDER         # latency by span and half second
 ```
 
 The check is unchanged. It ran on 12 processors of a 32-processor AMD EPYC VM whose **other processors and disk were in

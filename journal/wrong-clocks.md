@@ -66,7 +66,7 @@ Marks and checkpoints now record no offset behind those in the ledger.
 | Lower the checkpoints' times | See [clocks-1](bugs/clocks-1.md). |
 | **Go back to a restore point, and put a ceiling on the stamps** | State equals a run over the corrected input. The job's start serves as a point while all input is left. |
 
-With `experiments/fault-scripts/clocks/time-set-back.sh`, the fleet job closed windows again after a leap of eight days, once under 0.4.0 and once under 0.5.0.
+With `testing/fault-scripts/clocks/time-set-back.sh`, the fleet job closed windows again after a leap of eight days, once under 0.4.0 and once under 0.5.0.
 
 ## The rules in 0.5.0
 

@@ -1,5 +1,5 @@
 here=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
-. "$here/../fault-scripts/bridges/lib.sh"
+. "$here/../../testing/fault-scripts/bridges/lib.sh"
 HERE=$WORK/sources; mkdir "$HERE"; cp "$here"/*.java "$HERE"
 URL=http://127.0.0.1:$((P + 950))
 # outside RATE SECONDS [WORKER_PID...]

@@ -73,7 +73,7 @@ def check():
                          "--set", "java-options=-XX:ActiveProcessorCount=2",
                          "--store", f"s3://tidewater/fleet?endpoint=http://127.0.0.1:{proxy_port}").wait()
     os.environ["TIDEWATER_TOKEN"] = (cluster / "token").read_text().strip()
-    run = start("run.log", HERE / "../outside-check/run.py", args.release, folder / "record", "--seed", args.seed,
+    run = start("run.log", HERE / "../../testing/outside-check/run.py", args.release, folder / "record", "--seed", args.seed,
                 "--config", cluster / "tidewater.conf", "--rate", 3000, "--calm", 1, "--seconds", 140)
     while run.poll() is None and "faults begin" not in (folder / "run.log").read_text():
         time.sleep(0.2)

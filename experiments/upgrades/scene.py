@@ -35,7 +35,7 @@ class Scene:
         self.jobs = {self.till: self.judge_till}
 
     def java(self, *words):
-        return subprocess.Popen([HERE.parent / "outside-check/run-java", self.new, *words], text=True,
+        return subprocess.Popen([HERE / "../../testing/outside-check/run-java", self.new, *words], text=True,
                                 stdout=subprocess.PIPE, stderr=(self.work / f"{words[0]}.log").open("w"))
 
     def jar(self):

@@ -8,4 +8,4 @@
 - **What is left.** The reference does not know the new times of bridged records, tables' changes, upgrades and handoffs. A finding after `set-time-back` could be its own fault, so `verify` names it and declines.
 - **After `--keep-state` or expired output,** no program can judge the past. The state rests on input of which no copy is left, or the output that should be compared is gone.
   A check could begin at a savepoint from after the acceptance. But it still reads all earlier input for its times and copies, and would take the copy of a lost record for a fault. That was not attempted.
-- **Tests.** `AfterSetBackTest`, whose case `andIsCalledAFault` is expected to fail, and `experiments/fault-scripts/clocks/time-set-back.sh`
+- **Tests.** `AfterSetBackTest`, whose case `andIsCalledAFault` is expected to fail, and `testing/fault-scripts/clocks/time-set-back.sh`

@@ -47,7 +47,7 @@ and come back on a copy from T. Only B knew the difference. Two rules were consi
 
 Both open cases rested on the premise that one bad disk *must* heal unattended. That was given up: where there is no leader, any disk that is known to be bad now waits for `go-on-without`.
 Both tests of `CatchUpTest` now demand the wait, and then the whole log once the right disk is back. The price is one command after a full stop with a replaced or damaged disk, and for every such disk in a cluster of two.
-On real brokers, `old-and-empty-disks` in `experiments/fault-scripts/brokers` lost 1,006 of 2,074 records with 0.4.0, and none of 2,485 now.
+On real brokers, `old-and-empty-disks` in `testing/fault-scripts/brokers` lost 1,006 of 2,074 records with 0.4.0, and none of 2,485 now.
 A wait now names all the bad disks at once, since an operator who is told of only one might give it up too lightly.
 
 Two disks that both go back unseen remain, as [an assumption](../fault-model.md).

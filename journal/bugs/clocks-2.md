@@ -19,7 +19,7 @@
 | Restart only once it is left out | Passed the earlier script, with three restarts in three turns. It failed the present one in its second turn: 90 s after the kill, the dead broker still counted as in sync. By then a restart cannot help. |
 | Restart as soon as it can be spared | Chosen. All four turns passed, and a killed broker was dropped in 2 to 5 s. |
 
-Each was one run of `experiments/outside-check/clocks-set-right.py`, with three brokers and no load, on four busy cores. All were in sync 29 to 34 s after one clock's step, and 45 s after all three.
+Each was one run of `testing/outside-check/clocks-set-right.py`, with three brokers and no load, on four busy cores. All were in sync 29 to 34 s after one clock's step, and 45 s after all three.
 There were five restarts for six steps, so the script probably ended before the last broker's turn.
 
 **Under load.** `all-faults.py` ran three times with the fix, at 400 events a second on four starved cores. Every output was right, and two runs failed otherwise.

@@ -11,6 +11,6 @@ It is what the first fix of [clocks-2](clocks-2.md) left.
 - **Fix.** `SteadyClock` gives Kafka a time that follows the machine's clock forward, and runs on when that is set back. The logs and the coordinators of transactions and groups keep the machine's clock, since they store dates. The restart is deleted.
 - **Not chosen.** Giving the steady time only to the classes that wait. Those are dozens, and pass their readings to each other, while the dates enter through four.
 - **Cost.** Five more of Kafka's classes are changed at start. Until such a broker restarts, the metadata that it writes as the controllers' leader is dated ahead.
-- **Tests.** `ClockSetBackTest` fails without the patch. `experiments/outside-check/clocks-set-right.py` passed all four turns with no restart, and a killed broker was dropped in 2 to 3 s.
+- **Tests.** `ClockSetBackTest` fails without the patch. `testing/outside-check/clocks-set-right.py` passed all four turns with no restart, and a killed broker was dropped in 2 to 3 s.
   It now also steps two clocks while the third broker is down, and checks the records' timestamps. The first form of that turn passed on 0.5.0 too, so it now demands that the two can create a topic.
   That form passed on 0.5.0 as well, so no run on a cluster has shown the stop itself.

@@ -27,5 +27,5 @@ A time would not do, since two copies of a record can have different times. The 
 Taking every record that Kafka takes cannot be promised. Kafka limits a batch's compressed size, and a record of 450 MB went into a source with zstd, for a worker of 400 MB.
 Any limit that is high enough for the first script's 5,000,000 bytes fails the same script with a larger number. It would also need larger batches than managed clusters allow, since a copy is not compressed.
 
-`experiments/fault-scripts/bridges/size-limit.sh` demands what can hold for every size, of a source and of a bridge. A record of 4 MiB counts once. One of a byte more, of 5 MB or of 450 MB gets exactly one reject,
+`testing/fault-scripts/bridges/size-limit.sh` demands what can hold for every size, of a source and of a bridge. A record of 4 MiB counts once. One of a byte more, of 5 MB or of 450 MB gets exactly one reject,
 whose offset leads to the whole original. No worker runs out of memory, a replay changes nothing, and `verify` agrees. It passed with no change to the engine.

@@ -12,4 +12,4 @@
 - **Limits.** The first wait of about 22 s remains, since until then Kafka may yet drop the follower. A worker of release 0.5.0 names no brokers, and counts as reaching all.
   A bridge cannot do without that follower's word, since it may be a successor with a record that only it has. Handing the bins over sooner would evict a sound worker whenever the others have yet to notice that a follower has died.
   `DeposedLeaderTest.aLogThatNamesASilentFollowerDoesNotJustGoOnWaiting` is expected to fail.
-- **Tests.** `DeposedLeaderTest`, `HeartbeatsTest` and `BrokerTroubleTest`. `experiments/outside-check/restarts-and-queues.py RELEASE stay` keeps a real worker cut off, and fails without the second fix.
+- **Tests.** `DeposedLeaderTest`, `HeartbeatsTest` and `BrokerTroubleTest`. `testing/outside-check/restarts-and-queues.py RELEASE stay` keeps a real worker cut off, and fails without the second fix.

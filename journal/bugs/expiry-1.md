@@ -6,4 +6,4 @@
 - **Fix.** Tidewater's own brokers take Kafka's largest value, 24.8 days. They then hold each short-lived producer's entry for that long.
 - **What is left.** A clock that is off by more than the expiry still does this, since the rule is Kafka's. The guarantees state it as an assumption.
 - **Not chosen.** Looking only every 24.8 days as well would make the rest rarer but not end it, and would hold up to twice as many producers.
-- **Tests.** `ProducerExpiryTest`, and `experiments/outside-check/forgotten-producer.py`, which steps a real broker's clock.
+- **Tests.** `ProducerExpiryTest`, and `testing/outside-check/forgotten-producer.py`, which steps a real broker's clock.

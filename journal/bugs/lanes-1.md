@@ -16,7 +16,7 @@ Ended by [annexes](../annexes.md): Tidewater adds no partition to a topic that p
 
 Annexes left the same race for any topic that has just been created, and for any producer that a partition does not know.
 
-- **Reproduced** by `experiments/fault-scripts/brokers/first-batch`. It pauses a broker for a second, creates a topic that this broker leads, and has 60 librdkafka producers send eight records each.
+- **Reproduced** by `testing/fault-scripts/brokers/first-batch`. It pauses a broker for a second, creates a topic that this broker leads, and has 60 librdkafka producers send eight records each.
   On 0.5.0, the first topic lacked three confirmed records, each its producer's first. In a second run, 5 of 18 topics lacked between 1 and 140.
 - **First fix.** The broker notes each batch when its request is parsed, which is before anything can refuse it. A log forgets the note when it takes a batch of that producer, as leader or follower.
   It refuses an unknown producer's batch that follows the noted one, with "not the leader". In 24 topics, every confirmed record was then logged.

@@ -18,7 +18,7 @@
 
 - **Fix.** `Patrol` reads every topic's log over and over, and ends the process at a bad batch. `OffsetSums` notes a sum of each segment's offsets, by which the next reading finds one that has changed within a gap.
   A job's reader also refuses two batches that overlap, so it takes no record under a raised offset if the next batch comes in the same fetch. [The design](../running-damage.md) has the options and the cost.
-- **Tests.** `SubtleDamageTest`, `FetchedRecordsTest.neitherOfTwoBatchesThatOverlapIsTaken`, and `bad-batch` in `experiments/fault-scripts/brokers`.
+- **Tests.** `SubtleDamageTest`, `FetchedRecordsTest.neitherOfTwoBatchesThatOverlapIsTaken`, and `bad-batch` in `testing/fault-scripts/brokers`.
 
 ## A lane that meets the batch first
 

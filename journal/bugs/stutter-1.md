@@ -1,6 +1,6 @@
 # stutter-1: a broker that keeps pausing shields a worker that is cut off
 
-- **Found by** `experiments/outside-check/restarts-and-queues.py RELEASE cut`.
+- **Found by** `testing/outside-check/restarts-and-queues.py RELEASE cut`.
 - **How it showed.** Broker 0 was paused for 1.5 s again and again, while worker 0 was cut off from broker 1. The worker was evicted after 172 s, and lag reached 169 s. `verify` passed.
 - **A wrong guess.** The scene was aimed at the excuse for [writers in a broker's queue](../passing-trouble.md#writers-in-the-queue), which had no limit. But a build from before that rule took 175 s.
 - **Cause.** `FailureDetector` evicted for a stall only after three unbroken seconds in which the leader's own log was served, and each pause began those anew.

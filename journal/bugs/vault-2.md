@@ -9,7 +9,7 @@
 - **Cost.** A transactional producer that sends a batch twice to a deposed leader gets the error that any Kafka would give it. It used to wait.
 - **What any Kafka does.** The transaction that meets the gap fails. librdkafka 2.0.2 often reports that only after `message.timeout.ms`: in four of four tries on a stock 4.4.0, and in two of six here.
   So the script judges the commit's error, and not its time.
-- **Tests.** `SequenceGapsTest`, and `refused-batch` in `experiments/fault-scripts/brokers`.
+- **Tests.** `SequenceGapsTest`, and `refused-batch` in `testing/fault-scripts/brokers`.
 
 ## Java's producer
 
@@ -30,4 +30,4 @@
   Unlike a lease, that proof comes after the repeat, so a pause cannot outdate it. The existing hook gets other arguments, and no further place in Kafka is changed.
 - **Not chosen.** Remembering which batch this broker refused does not help, since the gap is under a new epoch. Asking every replica for its end would stall while one is down.
 - **Cost.** A producer waits a few retries for the answer, and after a real loss it now gets the error that any Kafka gives. The broker reads its progress from Kafka's JMX metrics, so it stalls as before if those are turned off.
-- **Tests.** `SequenceGapsTest`, `PlainTopicTest`, and `refused-twice` in `experiments/fault-scripts/brokers`, which also runs with one broker down.
+- **Tests.** `SequenceGapsTest`, `PlainTopicTest`, and `refused-twice` in `testing/fault-scripts/brokers`, which also runs with one broker down.

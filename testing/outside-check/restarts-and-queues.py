@@ -15,7 +15,7 @@ from confluent_kafka import Producer
 from confluent_kafka.admin import AdminClient, NewTopic
 
 sys.dont_write_bytecode = True
-sys.path.append(str(Path(__file__).resolve().parent.parent / "restores"))
+sys.path.append(str(Path(__file__).resolve().parents[2] / "experiments/restores"))
 from nodes import BROKERS, COORDINATORS, WORKERS, Cluster, addresses, isolate, wait_for
 from rig import records, say
 
