@@ -29,7 +29,7 @@ decode is now rejected where it is found.
 **NEXMark on an overloaded machine.** The first run of `examples/nexmark/run` had a load average above 100. Queries 3, 5
 and 8 had a p99 of 181, 87 and 114 ms steady, and 94, 196 and 88 ms moving, which mostly shows waiting for a core. A
 second was cut short in query 3, at 169 ms steady and 1,319 ms moving, when the load average passed 400 and the producer
-timed out. [The manual](../docs/jobs.md#larger-examples) has the present figures.
+timed out. `examples/nexmark` says how to run them today.
 
 ## A run of NEXMark
 
