@@ -111,6 +111,7 @@ row. *Correctness* marks a choice that was made for right results and not for sp
 | [Four small cures](small-cures.md) | No ration for `TimersDue`, relearning a slow broker's trip, and no leader for a broker that was just slow | Beside a slow broker, windows waited up to 3.8 s and not 12. The fleets' windows had a p99 of 422 ms against 930. |
 | [One tool for large runs](one-tool-for-large-runs.md) | Roles by how late machines wake, racks for distant brokers, one clock, and a check that stops nothing | The last large run had a slow trio, late loads and 22 unchecked lanes. |
 | [Terabytes on many machines](terabytes-on-many-machines.md) | A stand-in for the store on the workers' machines, and one command for a whole run | Twelve workers with 35 GB were ready in under two minutes, and checked in five to six. Demotions multiplied a drain's copying. |
+| [Runs at full density, and the estimate for 6 TB](full-density-runs.md) | No decision: the runs and the arithmetic behind the manual's sizing | A move of 1.2 GB stayed within 1.25 times the steady p99, and a takeover without a standby took 11 to 19 s. |
 | [Takeovers from S3 on one core](takeovers-at-scale.md) | Reads without the SDK's `getObject`. Three other changes were taken out. | A read takes 0.5 ms of CPU against 1.1 to 1.3. Only standbys met 3 s. |
 | [From 10 to 400 machines](scaling.md) | Paced bursts, and few readers for each lane of an exchange | Four readers, with twice the lanes, took p99 at 50 workers from 307 to 80 ms. Its `Scout` was [removed](backlogs.md). |
 | [Fifty workers, and 400 again](fifty-workers.md) | Fewer ticks, small indexes for Kafka's segments, pacing by mean round trips, and a new checkpoint before a move | Ticks fell from 283 a second in a lane to 17-42, and a drain's peak traffic from 18 times steady to 6. 400 workers still missed: 119 ms against a floor of 50. |
