@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.BridgeTime;
+import dev.tidewater.api.Called;
 import dev.tidewater.api.Flow;
 import dev.tidewater.api.KeyedStream;
+import dev.tidewater.api.Service;
 import dev.tidewater.api.TableTime;
 import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.model.Layout;
@@ -72,6 +74,23 @@ class AnotherKafkaTest {
             assertThat(Shop.read(next, "out")).containsExactly("new 2");
             assertThat(problems).anyMatch(problem -> problem.contains("waits for the bridge of in"));
             assertThat(shop.advice).singleElement().asString().contains("from the offsets in-0=1 on");
+        }
+    }
+
+    @Test
+    void nobodyIsToldToSendTheAnswersOfCalls() throws IOException {
+        Service<String, String> service = Service.of(
+                () -> {
+                    throw new AssertionError("no call is made");
+                },
+                TEXT,
+                Duration.ofSeconds(1));
+        try (Shop shop = new Shop(
+                2,
+                flow -> flow.source("in", TEXT, TEXT).call("ask", TEXT, service).map(Called::value))) {
+            shop.restore(shop.stop(), shop.anotherKafka(), NEW_INPUT);
+
+            assertThat(shop.advice).singleElement().asString().startsWith("in is another topic");
         }
     }
 

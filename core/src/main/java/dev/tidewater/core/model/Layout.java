@@ -243,6 +243,11 @@ public final class Layout {
                 || callSites().stream().anyMatch(site -> site.names().requests().equals(topic));
     }
 
+    /// Whether a topic is a source that only the job's own callers write.
+    public boolean hasAnswers(String topic) {
+        return callSites().stream().anyMatch(site -> site.names().answers().equals(topic));
+    }
+
     /// The existing topics, and the adopted ones.
     private Set<String> foreignTopics() {
         Set<String> names = existingTopics();

@@ -255,9 +255,13 @@ public record Handover(
         return former == null || input.bridgedFrom() == null ? null : Bridging.of(former.graph(), input.name());
     }
 
-    /// Tells an operator what the job lacks of each input that it reads from another topic.
+    /// Tells an operator what the job lacks of each input that it reads from another topic. Nobody has to send it
+    /// the answers that it lacks, since open calls are made again.
     public List<String> whatIsLeft(Layout layout) {
-        return movedInputs(layout).stream().map(MovedInput::rest).toList();
+        return movedInputs(layout).stream()
+                .filter(input -> !layout.hasAnswers(input.topic()))
+                .map(MovedInput::rest)
+                .toList();
     }
 
     /// The new job's own topics that it has from the former one.

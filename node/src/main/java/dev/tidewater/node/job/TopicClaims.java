@@ -192,7 +192,7 @@ final class TopicClaims {
                     "The topic %s has been written to before, as by an earlier job of this name. Delete it, or give this job another name."
                             .formatted(name));
         }
-        if (!isForProducers(layout, name) || hasAnswers(layout, name)) {
+        if (!isForProducers(layout, name) || layout.hasAnswers(name)) {
             throw new UserError("The job writes to %s, which has been written to before. %s"
                     .formatted(name, adviceFor(layout, topic)));
         }
@@ -234,12 +234,7 @@ final class TopicClaims {
     /// Whether users' programs write or read a topic of the job.
     static boolean isUsers(Layout layout, Topic topic) {
         return (topic.use() == Topic.Use.SINK && !layout.isOwnSink(topic.name()))
-                || (isForProducers(layout, topic.name()) && !hasAnswers(layout, topic.name()));
-    }
-
-    private static boolean hasAnswers(Layout layout, String topic) {
-        return layout.callSites().stream()
-                .anyMatch(site -> site.names().answers().equals(topic));
+                || (isForProducers(layout, topic.name()) && !layout.hasAnswers(topic.name()));
     }
 
     /// A job's callers write their answers as producers do.
