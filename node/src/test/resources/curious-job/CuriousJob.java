@@ -139,6 +139,7 @@ public final class CuriousJob implements Job {
                     Stream.of(List.of("c", "b", "a")).map(Set::copyOf).toList(),
                     pair.apply("b", "a"));
             case "avro-default" -> defaultsOfFourThreads();
+            case "avro-copy" -> pricesInCopies();
             case "stored" -> stored();
             case "refusals" -> words(
                     refusal(() -> Set.of("a", "a")),
@@ -169,6 +170,18 @@ public final class CuriousJob implements Job {
     private static String stored() {
         var codec = Codecs.json(Held.class).forUse(dev.tidewater.api.Use.STORED);
         return "" + Codecs.decode(codec, Codecs.encode(codec, new Held(Set.of("b", "a"), Map.of("z", 1))));
+    }
+
+    private static Object pricesInCopies() {
+        var schema = new org.apache.avro.Schema.Parser().parse("""
+                {"type": "record", "name": "Menu", "fields": [
+                  {"name": "prices", "type": [{"type": "map", "values": "long"}, "null"], "default": {"tea": 7}}]}""");
+        var usual = new org.apache.avro.generic.GenericRecordBuilder(schema).build();
+        var copy = new org.apache.avro.generic.GenericRecordBuilder(usual).build();
+        return Stream.of(usual, copy)
+                .map(menu -> (Map<?, ?>) menu.get("prices"))
+                .map(prices -> prices.get("tea") + "/" + prices.get(new org.apache.avro.util.Utf8("tea")))
+                .toList();
     }
 
     private static Object defaultsOfFourThreads() {

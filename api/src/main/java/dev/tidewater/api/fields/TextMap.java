@@ -3,6 +3,7 @@ package dev.tidewater.api.fields;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.AbstractSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -12,7 +13,8 @@ import java.util.function.Function;
 import org.apache.avro.util.Utf8;
 import org.jspecify.annotations.Nullable;
 
-/// Stands in for a `HashMap` that Avro has read, and takes a `String` and a `Utf8` with one text for the same key.
+/// Stands in for a `HashMap` that Avro has read or copied, and takes a `String` and a `Utf8` with one text for the same
+/// key.
 ///
 /// It begins in that map's order, and is stored as that would be. It is linked, so that a clone keeps the order.
 public final class TextMap extends LinkedHashMap<@Nullable Object, @Nullable Object> {
@@ -43,6 +45,11 @@ public final class TextMap extends LinkedHashMap<@Nullable Object, @Nullable Obj
 
     public TextMap(Map<?, ?> read) {
         super(read);
+    }
+
+    /// Takes the place of a value that Avro has copied, if that is a map. A job's loader has Avro call this.
+    public static @Nullable Object forCopy(@Nullable Object copy) {
+        return copy != null && copy.getClass() == HashMap.class ? new TextMap((Map<?, ?>) copy) : copy;
     }
 
     /// The key with this one's text, or else this one.

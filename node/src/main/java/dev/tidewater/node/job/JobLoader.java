@@ -32,6 +32,7 @@ final class JobLoader extends URLClassLoader {
     private final CodeSource source;
     private final ClassHomes homes;
     private final OrderRewriter orders;
+    private final AvroRewriter avro;
     private final boolean cutsTraces;
 
     JobLoader(JobJar jar, ClassLoader engine, int rules) throws IOException {
@@ -41,6 +42,7 @@ final class JobLoader extends URLClassLoader {
         source = new CodeSource(getURLs()[0], (CodeSigner[]) null);
         homes = new ClassHomes(jar.index(), engine, rules);
         orders = new OrderRewriter(rules);
+        avro = new AvroRewriter(rules);
         cutsTraces = rules >= Rules.SIXTH;
     }
 
@@ -74,7 +76,7 @@ final class JobLoader extends URLClassLoader {
                 throw new ClassNotFoundException(name);
             }
             describePackage(name.substring(0, Math.max(0, name.lastIndexOf('.'))));
-            byte[] bytes = rewrite(AvroRewriter.rewrite(name, in.readAllBytes()));
+            byte[] bytes = rewrite(avro.rewrite(name, in.readAllBytes()));
             return defineClass(name, bytes, 0, bytes.length, source);
         } catch (IOException e) {
             throw new ClassNotFoundException(name, e);

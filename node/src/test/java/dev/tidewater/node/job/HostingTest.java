@@ -9,6 +9,7 @@ import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.api.graph.JsonUses;
 import dev.tidewater.api.graph.Node;
+import dev.tidewater.api.graph.Rules;
 import dev.tidewater.api.json.ShownJson;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.node.config.Config;
@@ -68,6 +69,7 @@ class HostingTest {
             defined-plug-in | 7
             avro            | 88
             avro-default    | [2]
+            avro-copy       | [7/7, 7/7]
             protobuf        | 5
             json            | {"n":"12"}
             version         | 7.1
@@ -101,6 +103,12 @@ class HostingTest {
     void avroFindsEachVersionsOwnClasses() {
         assertThat(ask(load(Hosting.USUAL), "avro-class")).isEqualTo("true");
         assertThat(ask(load(Hosting.USUAL), "avro-class")).isEqualTo("true");
+    }
+
+    @Test
+    void underEarlierRulesAMapThatAvroHasCopiedFindsNoString() {
+        assertThat(ask(JobCode.fromJar(plain, "the jar", Hosting.USUAL, Rules.SIXTH), "avro-copy"))
+                .isEqualTo("[null/7, null/7]");
     }
 
     @Test
