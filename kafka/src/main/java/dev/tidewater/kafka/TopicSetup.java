@@ -362,14 +362,13 @@ public final class TopicSetup {
         }
         ConfigEntry retention = settings.get(TopicConfig.RETENTION_MS_CONFIG);
         long retentionMs = Long.parseLong(retention.value());
-        ConfigEntry lag = settings.get(TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG);
         return new TopicState(
                 topic,
                 faults,
                 retentionMs < 0 || retentionMs == TopicTrimmer.MARK_MS ? null : Duration.ofMillis(retentionMs),
                 retention.source() == ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG,
                 retentionMs == TopicTrimmer.MARK_MS,
-                Duration.ofMillis(lag == null || lag.value() == null ? 0 : Long.parseLong(lag.value())));
+                Topics.compactionLagIn(settings));
     }
 
     private Collection<Node> brokers() {

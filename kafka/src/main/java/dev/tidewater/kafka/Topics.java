@@ -6,10 +6,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
 import dev.tidewater.core.log.LogGapException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
@@ -134,6 +136,19 @@ public final class Topics implements AutoCloseable {
     public boolean isStampedByBrokers(String topic) {
         ConfigEntry type = settingsOf(topic).get(TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG);
         return type != null && TimestampType.LOG_APPEND_TIME.name.equals(type.value());
+    }
+
+    /// The age before which Kafka compacts none of a topic's records. Empty if it does not compact that topic.
+    public Optional<Duration> compactionLag(String topic) {
+        Config settings = settingsOf(topic);
+        return Optional.ofNullable(settings.get(TopicConfig.CLEANUP_POLICY_CONFIG))
+                .filter(policy -> policy.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT))
+                .map(_ -> compactionLagIn(settings));
+    }
+
+    static Duration compactionLagIn(Config settings) {
+        ConfigEntry lag = settings.get(TopicConfig.MIN_COMPACTION_LAG_MS_CONFIG);
+        return Duration.ofMillis(lag == null || lag.value() == null ? 0 : Long.parseLong(lag.value()));
     }
 
     Config settingsOf(String topic) {

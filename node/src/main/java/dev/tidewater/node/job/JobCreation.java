@@ -113,7 +113,7 @@ public final class JobCreation {
     private static JobRecord draft(Config config, JobCode code, Topics topics, Consumer<String> progress) {
         Map<String, String> params = config.under(Setting.PARAM_PREFIX);
         Graph graph = code.graphOfNewJob(params);
-        TableTopics.prepare(graph, topics, config);
+        TableTopics.prepare(graph, null, topics, config);
         String store = config.store();
         Layout layout = new Layout(graph, spec(config, bridgedStarts(graph, topics, Set.of())));
         BinRunner.check(layout);

@@ -229,7 +229,7 @@ public final class JobRestore implements AutoCloseable {
             former.check(code, params, saved.timeMs(), request.consent(), request.droppedState());
         }
         Graph graph = former == null ? code.graphOfNewJob(params) : code.graph(params);
-        TableTopics.prepare(graph, topics, config);
+        TableTopics.prepare(graph, former == null ? null : former.layout().graph(), topics, config);
         Handover handover = KafkaFacts.handover(topics, config.kafka(), savepoint, former, request.allowed());
         List<String> reloaded = former == null ? List.of() : former.tablesToReload(graph, request.droppedState());
         JobSpec sized = JobCreation.spec(

@@ -3,9 +3,11 @@ package dev.tidewater.node.job;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.table.Rows;
 import dev.tidewater.api.table.TableDraft;
 import dev.tidewater.broker.LocalBrokers;
@@ -49,6 +51,7 @@ import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.KafkaLog;
 import dev.tidewater.kafka.TopicIdentity;
 import dev.tidewater.kafka.TopicSetup;
+import dev.tidewater.kafka.TopicTrimmer;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Waits;
@@ -69,6 +72,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -138,6 +142,9 @@ class JobRestoreTest {
                                 .sink("NAME-paid", text);
                         if (params.text("shared", "").equals("more")) {
                             var _ = flow.sharedTable("NAME-fees", text, text);
+                        }
+                        if (params.text("shared", "").equals("slow")) {
+                            var _ = flow.sharedTable("NAME-fees", text, text, params.duration("delay", Duration.ofSeconds(40)));
                         }
                     }
                     if (!params.text("compacted", "").isEmpty()) {
@@ -788,6 +795,50 @@ class JobRestoreTest {
                         Map.of("store", dir.resolve("frozen-next").toString())))
                 .hasMessageContaining("'frozen-rates' could not change until then");
         assertThat(kafka.names()).doesNotContain("frozen.tables");
+    }
+
+    @Test
+    void aLongerDelayIsRefusedUntilItsTopicKeepsChangesForAsLong() throws IOException {
+        Config config = config("slow", "List").with(Map.of("param.shared", "slow"));
+        new TopicSetup(kafka)
+                .create(
+                        Stream.of("slow-rates", "slow-fees")
+                                .map(name -> new Topic(name, 1, Topic.Use.COMPACTED))
+                                .toList(),
+                        JobCreation.durability(config));
+        assertThatThrownBy(() -> JobCreation.ensure(config, _ -> {}))
+                .hasMessageContainingAll("slow-fees", "min.compaction.lag.ms to 40000");
+
+        delayCompaction("slow-fees", Duration.ofSeconds(40));
+        JobCode code = JobCode.load(config);
+        Graph first = JobCreation.ensure(config, _ -> {}).layout(code, config).graph();
+        Graph slower = code.graph(Map.of("shared", "slow", "delay", "50s"));
+        assertThatThrownBy(() -> TableTopics.prepare(slower, first, kafka, config))
+                .hasMessageContaining("min.compaction.lag.ms to 50000");
+        assertThatNoException().isThrownBy(() -> TableTopics.prepare(slower, slower, kafka, config));
+    }
+
+    @Test
+    void aTopicThatIsMadeForSuchATableKeepsThem() throws IOException {
+        Config config = config("made", "List").with(Map.of("broker-quorum", "localhost:1"));
+
+        TableTopics.prepare(JobCode.load(config).graph(Map.of("shared", "slow")), null, kafka, config);
+
+        awaitCompactionLag("made-fees", Duration.ofSeconds(40));
+        assertThat(kafka.compactionLag("made-rates")).contains(Duration.ZERO);
+    }
+
+    private static void delayCompaction(String topic, Duration lag) {
+        new TopicTrimmer(kafka).delayCompaction(topic, lag);
+        awaitCompactionLag(topic, lag);
+    }
+
+    private static void awaitCompactionLag(String topic, Duration lag) {
+        assertThat(Waits.until(
+                        Duration.ofMinutes(1),
+                        Duration.ofMillis(50),
+                        () -> kafka.compactionLag(topic).equals(Optional.of(lag))))
+                .isTrue();
     }
 
     private static Rows rates() {
