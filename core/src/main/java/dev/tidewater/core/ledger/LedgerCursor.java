@@ -74,6 +74,11 @@ public final class LedgerCursor<R> {
         return lacksStart;
     }
 
+    /// The records before this offset are known to have been trimmed.
+    public long start() {
+        return start;
+    }
+
     /// Hears that a record has replaced that state. Other readers need a summary of it at once.
     public void onReplaced() {
         summaryOffset = lacksStart ? Integer.MIN_VALUE : summaryOffset;

@@ -5,6 +5,7 @@ import dev.tidewater.core.ledger.LedgerCursor;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Log;
+import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.Layout;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -35,6 +36,25 @@ public final class ClusterLedger {
                 summary -> state.load(((ClusterRecord.Summary) summary).snapshot()));
     }
 
+    /// See [LedgerCursor#readRemains].
+    public ClusterLedger readingRemains() {
+        cursor.readRemains();
+        return this;
+    }
+
+    /// Whether [#state] lacks records that no summary covers, until the loss of those summaries has been accepted.
+    public boolean lacksStart() {
+        return cursor.lacksStart();
+    }
+
+    /// Whether an acceptance is that of a loss in this ledger which may have taken the summaries of its start.
+    public boolean coversStart(Logbook.Accepted accepted) {
+        return accepted.losses().stream()
+                .map(Logbook.Found::lost)
+                .anyMatch(lost -> lost.partition().equals(layout.clusterLedger())
+                        && lost.landmark().offset() >= cursor.start());
+    }
+
     public Layout layout() {
         return layout;
     }
@@ -54,6 +74,13 @@ public final class ClusterLedger {
             return null;
         }
         if (state.apply(read.record())) {
+            if (lacksStart()) {
+                state.dropVersionsAfterGap();
+            }
+            if (read.record() instanceof ClusterRecord.Decided(var _, ClusterRecord.LossesAccepted(var accepted))
+                    && coversStart(accepted)) {
+                cursor.onReplaced();
+            }
             if (read.record() instanceof ClusterRecord.Claim) {
                 abandon();
             } else if (!unread.isEmpty()) {

@@ -100,6 +100,13 @@ public final class ClusterState {
         return true;
     }
 
+    /// Forgets the versions that follow a gap, so that an acceptance can add them again behind the missing ones.
+    void dropVersionsAfterGap() {
+        while (JobVersion.newestOf(upgrades).number() > JobVersion.FIRST + upgrades.size()) {
+            upgrades.removeLast();
+        }
+    }
+
     private void decide(ClusterRecord.Decision decision) {
         switch (decision) {
             case ClusterRecord.Drained(String worker, boolean on) when on -> drained.add(worker);
