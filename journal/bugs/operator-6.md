@@ -7,3 +7,5 @@
 **Fix.** `LossCheck` does, before and after the comparison. It costs one request for each topic.
 
 **Test.** The end of `OwnJobTest`.
+
+**It came back in part.** Once sources were allowed to grow, `verify` failed only after the leader had entered the added partitions in the logbook, which takes up to five seconds. That made the test fail once in about seven runs. `LossCheck` now counts a source's partitions itself.

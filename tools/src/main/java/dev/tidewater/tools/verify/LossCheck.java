@@ -1,10 +1,12 @@
 package dev.tidewater.tools.verify;
 
 import dev.tidewater.core.log.LogGapException;
+import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.Outcome;
 import dev.tidewater.core.logbook.OutputCount;
+import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.KafkaLog;
@@ -78,8 +80,9 @@ record LossCheck(
             });
         }
         Logbook.Stopped stop = logbook.stopped();
+        List<Finding> open = logbook.open().stream().map(LossCheck::finding).toList();
         return new LossCheck(
-                logbook.open().stream().map(LossCheck::finding).toList(),
+                open.isEmpty() && !isToStop(logbook) ? grownSources(cluster) : open,
                 logbook.accepted(),
                 logbook.undoneCounts().stream().map(OutputCount::incarnation).collect(Collectors.toSet()),
                 stop == null ? Long.MAX_VALUE : stop.timeMs(),
@@ -123,6 +126,31 @@ record LossCheck(
             }
         }
         return changes;
+    }
+
+    /// Whether the job has stopped at a final savepoint, or goes no further than a source's added partitions allow.
+    private static boolean isToStop(Logbook logbook) {
+        return logbook.stopped() != null
+                || logbook.accepted().stream()
+                        .flatMap(each -> Stream.ofNullable(each.outcome()))
+                        .anyMatch(outcome -> outcome.stopMs() != null);
+    }
+
+    /// The leader takes some seconds to enter these in the logbook, and there may be no leader.
+    private static List<Finding> grownSources(Cluster cluster) {
+        Layout layout = cluster.layout();
+        try (Topics topics = Topics.open(cluster.kafka())) {
+            return layout.stages().stream()
+                    .filter(stage -> layout.goesByStamps(stage)
+                            && topics.identify(stage.topic()).partitions() > stage.partitions())
+                    .map(stage -> new Finding(
+                            Finding.Kind.LOST,
+                            0,
+                            stage.topic(),
+                            Sighting.added(new Partition(stage.topic(), stage.partitions()))
+                                    .lossText()))
+                    .toList();
+        }
     }
 
     private static Finding finding(Logbook.Found found) {
