@@ -13,8 +13,13 @@ import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.DynamicCallSiteDesc;
+import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
@@ -53,7 +58,7 @@ public final class FaultAgent implements ClassFileTransformer {
 
     private static volatile ByteBuffer faults = ByteBuffer.allocate(FILE_BYTES);
 
-    private FaultAgent() {}
+    FaultAgent() {}
 
     /// Runs before the node does.
     ///
@@ -106,7 +111,10 @@ public final class FaultAgent implements ClassFileTransformer {
                 ClassTransform.transformingMethodBodies(
                         method -> method.code().stream()
                                 .flatMap(CodeModel::elementStream)
-                                .anyMatch(element -> readsClock(element) || usesDisk(element) || readsBatch(element)),
+                                .anyMatch(element -> readsClock(element)
+                                        || refersToClock(element)
+                                        || usesDisk(element)
+                                        || readsBatch(element)),
                         FaultAgent::redirect));
     }
 
@@ -114,6 +122,17 @@ public final class FaultAgent implements ClassFileTransformer {
         return element instanceof InvokeInstruction call
                 && call.owner().name().equalsString("java/lang/System")
                 && call.name().equalsString(READING);
+    }
+
+    /// Whether it makes the method reference `System::currentTimeMillis`.
+    private static boolean refersToClock(CodeElement element) {
+        return element instanceof InvokeDynamicInstruction site
+                && site.bootstrapArgs().contains(readingOf(System.class));
+    }
+
+    private static ConstantDesc readingOf(Class<?> owner) {
+        return MethodHandleDesc.ofMethod(
+                DirectMethodHandleDesc.Kind.STATIC, ClassDesc.of(owner.getName()), READING, MethodTypeDesc.of(CD_long));
     }
 
     private static boolean usesDisk(CodeElement element) {
@@ -137,6 +156,14 @@ public final class FaultAgent implements ClassFileTransformer {
         }
         if (readsClock(element)) {
             code.invokestatic(ClassDesc.of(FaultAgent.class.getName()), READING, MethodTypeDesc.of(CD_long));
+        } else if (element instanceof InvokeDynamicInstruction site && refersToClock(site)) {
+            code.invokedynamic(DynamicCallSiteDesc.of(
+                    site.bootstrapMethod(),
+                    site.name().stringValue(),
+                    site.typeSymbol(),
+                    site.bootstrapArgs().stream()
+                            .map(arg -> arg.equals(readingOf(System.class)) ? readingOf(FaultAgent.class) : arg)
+                            .toArray(ConstantDesc[]::new)));
         } else {
             code.with(element);
         }
