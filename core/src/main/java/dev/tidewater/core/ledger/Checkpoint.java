@@ -8,6 +8,7 @@ import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.state.CheckpointId;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// A published checkpoint. All output caused by the lane's records before `offset` is acknowledged.
@@ -99,63 +100,74 @@ public record Checkpoint(
 
     /// The same, with its bins' later output to be looked for from other offsets on.
     public Checkpoint scannedFrom(List<Long> newSinkOffsets) {
-        return new Checkpoint(
-                id,
-                offset,
-                timeMs,
-                newSinkOffsets,
-                versions,
-                landmark,
-                rejects,
-                takenMs,
-                order,
-                term,
-                distrustsStamps,
-                forwardsFrom,
-                purgedThrough);
+        return changed(copy -> copy.sinkOffsets = newSinkOffsets);
     }
 
     /// The same state, at other places in logs that have gone back. Terms may have gone back with them.
     public Checkpoint with(long newOffset, List<Long> newSinkOffsets, @Nullable Landmark newLandmark) {
-        return new Checkpoint(
-                id,
-                newOffset,
-                timeMs,
-                newSinkOffsets,
-                versions,
-                newLandmark,
-                rejects,
-                takenMs,
-                order,
-                0,
-                false,
-                forwardsFrom,
-                purgedThrough);
+        return changed(copy -> {
+            copy.offset = newOffset;
+            copy.sinkOffsets = newSinkOffsets;
+            copy.landmark = newLandmark;
+            copy.term = 0;
+            copy.distrustsStamps = false;
+        });
     }
 
     /// The same, for a bin that is to forward again from a place, unless it reads from there anyway.
     public Checkpoint forwardingFrom(Checkpoint place) {
         Checkpoint first = Objects.requireNonNullElse(place.forwardsFrom, place);
-        return first.offset >= firstRead()
-                ? this
-                : new Checkpoint(
-                        id,
-                        offset,
-                        timeMs,
-                        sinkOffsets,
-                        versions,
-                        landmark,
-                        rejects,
-                        takenMs,
-                        order,
-                        term,
-                        distrustsStamps,
-                        first,
-                        purgedThrough);
+        return first.offset >= firstRead() ? this : changed(copy -> copy.forwardsFrom = first);
     }
 
     /// The first record of the lane that its bins need.
     public long firstRead() {
         return forwardsFrom == null ? offset : Math.min(offset, forwardsFrom.offset);
+    }
+
+    private Checkpoint changed(Consumer<Copy> change) {
+        Copy copy = new Copy();
+        change.accept(copy);
+        return new Checkpoint(
+                copy.id,
+                copy.offset,
+                copy.timeMs,
+                copy.sinkOffsets,
+                copy.versions,
+                copy.landmark,
+                copy.rejects,
+                copy.takenMs,
+                copy.order,
+                copy.term,
+                copy.distrustsStamps,
+                copy.forwardsFrom,
+                copy.purgedThrough);
+    }
+
+    private final class Copy {
+        CheckpointId id = id();
+        long offset = offset();
+        long timeMs = timeMs();
+        List<Long> sinkOffsets = sinkOffsets();
+        List<JobVersion> versions = versions();
+
+        @Nullable
+        Landmark landmark = landmark();
+
+        @Nullable
+        Long rejects = rejects();
+
+        long takenMs = takenMs();
+
+        @Nullable
+        SourceOrder order = order();
+
+        long term = term();
+        boolean distrustsStamps = distrustsStamps();
+
+        @Nullable
+        Checkpoint forwardsFrom = forwardsFrom();
+
+        int purgedThrough = purgedThrough();
     }
 }

@@ -11,6 +11,7 @@ import dev.tidewater.core.log.Partition;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// What is fixed when a job is created.
@@ -120,111 +121,27 @@ public record JobSpec(
     }
 
     public JobSpec withTrial(int events) {
-        return new JobSpec(
-                lanes,
-                bins,
-                exchangeLanes,
-                exchangeBins,
-                secret,
-                startOffsets,
-                format,
-                events,
-                migration,
-                othersTopics,
-                restoration,
-                loadedBefore,
-                historyEnds,
-                strands);
+        return changed(copy -> copy.trialEvents = events);
     }
 
     public JobSpec after(Migration done) {
-        return new JobSpec(
-                lanes,
-                bins,
-                exchangeLanes,
-                exchangeBins,
-                secret,
-                startOffsets,
-                format,
-                trialEvents,
-                done,
-                othersTopics,
-                restoration,
-                loadedBefore,
-                historyEnds,
-                strands);
+        return changed(copy -> copy.migration = done);
     }
 
     public JobSpec withOthersTopics(List<String> topics) {
-        return new JobSpec(
-                lanes,
-                bins,
-                exchangeLanes,
-                exchangeBins,
-                secret,
-                startOffsets,
-                format,
-                trialEvents,
-                migration,
-                topics,
-                restoration,
-                loadedBefore,
-                historyEnds,
-                strands);
+        return changed(copy -> copy.othersTopics = topics);
     }
 
     public JobSpec loading(Map<String, List<Long>> ends) {
-        return new JobSpec(
-                lanes,
-                bins,
-                exchangeLanes,
-                exchangeBins,
-                secret,
-                startOffsets,
-                format,
-                trialEvents,
-                migration,
-                othersTopics,
-                restoration,
-                ends,
-                historyEnds,
-                strands);
+        return changed(copy -> copy.loadedBefore = ends);
     }
 
     public JobSpec withHistoryEnds(Map<String, List<Long>> ends) {
-        return new JobSpec(
-                lanes,
-                bins,
-                exchangeLanes,
-                exchangeBins,
-                secret,
-                startOffsets,
-                format,
-                trialEvents,
-                migration,
-                othersTopics,
-                restoration,
-                loadedBefore,
-                ends,
-                strands);
+        return changed(copy -> copy.historyEnds = ends);
     }
 
     public JobSpec withStrands(int inAll) {
-        return new JobSpec(
-                lanes,
-                bins,
-                exchangeLanes,
-                exchangeBins,
-                secret,
-                startOffsets,
-                format,
-                trialEvents,
-                migration,
-                othersTopics,
-                restoration,
-                loadedBefore,
-                historyEnds,
-                inAll);
+        return changed(copy -> copy.strands = inAll);
     }
 
     /// In a source's stage.
@@ -243,21 +160,13 @@ public record JobSpec(
     }
 
     public JobSpec resized(Sizes sizes, Restoration start) {
-        return new JobSpec(
-                sizes.lanes(),
-                sizes.bins(),
-                sizes.exchangeLanes(),
-                sizes.exchangeBins(),
-                secret,
-                startOffsets,
-                format,
-                trialEvents,
-                migration,
-                othersTopics,
-                start,
-                loadedBefore,
-                historyEnds,
-                strands);
+        return changed(copy -> {
+            copy.lanes = sizes.lanes();
+            copy.bins = sizes.bins();
+            copy.exchangeLanes = sizes.exchangeLanes();
+            copy.exchangeBins = sizes.exchangeBins();
+            copy.restoration = start;
+        });
     }
 
     /// The time of the savepoint that the job was restored from, or 0. A resize does not change it.
@@ -354,5 +263,48 @@ public record JobSpec(
     @Override
     public String toString() {
         return lanes + " lanes, " + bins + " bins";
+    }
+
+    private JobSpec changed(Consumer<Copy> change) {
+        Copy copy = new Copy();
+        change.accept(copy);
+        return new JobSpec(
+                copy.lanes,
+                copy.bins,
+                copy.exchangeLanes,
+                copy.exchangeBins,
+                copy.secret,
+                copy.startOffsets,
+                copy.format,
+                copy.trialEvents,
+                copy.migration,
+                copy.othersTopics,
+                copy.restoration,
+                copy.loadedBefore,
+                copy.historyEnds,
+                copy.strands);
+    }
+
+    private final class Copy {
+        int lanes = lanes();
+        int bins = bins();
+        int exchangeLanes = exchangeLanes();
+        int exchangeBins = exchangeBins();
+        String secret = secret();
+        Map<String, List<Long>> startOffsets = startOffsets();
+        int format = format();
+        int trialEvents = trialEvents();
+
+        @Nullable
+        Migration migration = migration();
+
+        List<String> othersTopics = othersTopics();
+
+        @Nullable
+        Restoration restoration = restoration();
+
+        Map<String, List<Long>> loadedBefore = loadedBefore();
+        Map<String, List<Long>> historyEnds = historyEnds();
+        int strands = strands();
     }
 }

@@ -5,6 +5,7 @@ import dev.tidewater.api.graph.FormerJson;
 import dev.tidewater.api.graph.Revivals;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /// Where a job begins that was started from a savepoint.
@@ -117,70 +118,62 @@ public record Restoration(
 
     /// The same, once the state has been divided and the topics have been taken over.
     public Restoration with(FirstState divided, Inheritance inherited) {
-        return new Restoration(
-                url,
-                savepoint,
-                timeMs,
-                divided,
-                incarnation,
-                dropped,
-                reloaded,
-                formerLives,
-                timed,
-                inherited,
-                beginning,
-                mixed,
-                formerJson);
+        return changed(copy -> {
+            copy.state = divided;
+            copy.inheritance = inherited;
+        });
     }
 
     public Restoration with(Beginning inputs) {
-        return new Restoration(
-                url,
-                savepoint,
-                timeMs,
-                state,
-                incarnation,
-                dropped,
-                reloaded,
-                formerLives,
-                timed,
-                inheritance,
-                inputs,
-                mixed,
-                formerJson);
+        return changed(copy -> copy.beginning = inputs);
     }
 
     public Restoration withMixed(@Nullable List<String> states) {
-        return new Restoration(
-                url,
-                savepoint,
-                timeMs,
-                state,
-                incarnation,
-                dropped,
-                reloaded,
-                formerLives,
-                timed,
-                inheritance,
-                beginning,
-                states,
-                formerJson);
+        return changed(copy -> copy.mixed = states);
     }
 
     public Restoration with(FormerJson kept) {
+        return changed(copy -> copy.formerJson = kept == FormerJson.NONE ? null : kept);
+    }
+
+    private Restoration changed(Consumer<Copy> change) {
+        Copy copy = new Copy();
+        change.accept(copy);
         return new Restoration(
-                url,
-                savepoint,
-                timeMs,
-                state,
-                incarnation,
-                dropped,
-                reloaded,
-                formerLives,
-                timed,
-                inheritance,
-                beginning,
-                mixed,
-                kept == FormerJson.NONE ? null : kept);
+                copy.url,
+                copy.savepoint,
+                copy.timeMs,
+                copy.state,
+                copy.incarnation,
+                copy.dropped,
+                copy.reloaded,
+                copy.formerLives,
+                copy.timed,
+                copy.inheritance,
+                copy.beginning,
+                copy.mixed,
+                copy.formerJson);
+    }
+
+    private final class Copy {
+        String url = url();
+        String savepoint = savepoint();
+        long timeMs = timeMs();
+        FirstState state = state();
+        int incarnation = incarnation();
+        List<String> dropped = dropped();
+        List<String> reloaded = reloaded();
+        List<Revivals.Ended> formerLives = formerLives();
+        List<String> timed = timed();
+        Inheritance inheritance = inheritance();
+
+        @Nullable
+        Beginning beginning = beginning();
+
+        @Nullable
+        List<String> mixed = mixed();
+
+        @Nullable
+        FormerJson formerJson = formerJson();
     }
 }

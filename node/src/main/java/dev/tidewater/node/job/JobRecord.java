@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -126,125 +127,46 @@ public record JobRecord(
         if (spec.migration() != null) {
             return this;
         }
-        return new JobRecord(
-                VERSION,
-                id,
-                name,
-                code,
-                params,
-                spec.after(migration),
-                durability,
-                fencing,
-                topics,
-                store,
-                converted,
-                sinkRetentionsMs,
-                zoneRules,
-                wiring,
-                successor,
-                undone);
+        return changed(copy -> {
+            copy.version = VERSION;
+            copy.fingerprint = code;
+            copy.spec = spec.after(migration);
+            copy.conversion = converted;
+        });
     }
 
     public JobRecord withSinkRetention(String sink, Duration retention) {
         Map<String, Long> all = new TreeMap<>(sinkRetentionsMs);
         all.put(sink, retention.toMillis());
-        return new JobRecord(
-                version,
-                id,
-                name,
-                fingerprint,
-                params,
-                spec,
-                durability,
-                fencing,
-                topics,
-                store,
-                conversion,
-                all,
-                zoneRules,
-                wiring,
-                successor,
-                undone);
+        return changed(copy -> copy.sinkRetentionsMs = all);
     }
 
     JobRecord withZoneRules(String rules) {
-        return new JobRecord(
-                version,
-                id,
-                name,
-                fingerprint,
-                params,
-                spec,
-                durability,
-                fencing,
-                topics,
-                store,
-                conversion,
-                sinkRetentionsMs,
-                rules,
-                wiring,
-                successor,
-                undone);
+        return changed(copy -> copy.zoneRules = rules);
     }
 
     JobRecord rewired(Wiring extended, Map<String, TopicIdentity> all) {
-        return new JobRecord(
-                version,
-                id,
-                name,
-                fingerprint,
-                params,
-                spec,
-                durability,
-                fencing,
-                all,
-                store,
-                conversion,
-                sinkRetentionsMs,
-                zoneRules,
-                extended,
-                successor,
-                undone);
+        return changed(copy -> {
+            copy.topics = all;
+            copy.wiring = extended;
+        });
     }
 
     JobRecord with(Incarnation own, @Nullable Incarnation next) {
-        return new JobRecord(
-                version,
-                id,
-                name,
-                fingerprint,
-                params,
-                own.spec,
-                durability,
-                fencing,
-                own.topics,
-                store,
-                conversion,
-                sinkRetentionsMs,
-                zoneRules,
-                wiring,
-                next,
-                undone);
+        return changed(copy -> {
+            copy.spec = own.spec;
+            copy.topics = own.topics;
+            copy.successor = next;
+        });
     }
 
     JobRecord backAt(Incarnation former, int through) {
-        return new JobRecord(
-                version,
-                id,
-                name,
-                fingerprint,
-                params,
-                former.spec,
-                durability,
-                fencing,
-                former.topics,
-                store,
-                conversion,
-                sinkRetentionsMs,
-                zoneRules,
-                wiring,
-                null,
-                through);
+        return changed(copy -> {
+            copy.spec = former.spec;
+            copy.topics = former.topics;
+            copy.successor = null;
+            copy.undone = through;
+        });
     }
 
     JobRecord withSuccessor(@Nullable Incarnation next) {
@@ -382,5 +304,56 @@ public record JobRecord(
                     .formatted(store, config.store()));
         }
         return found;
+    }
+
+    private JobRecord changed(Consumer<Copy> change) {
+        Copy copy = new Copy();
+        change.accept(copy);
+        return new JobRecord(
+                copy.version,
+                copy.id,
+                copy.name,
+                copy.fingerprint,
+                copy.params,
+                copy.spec,
+                copy.durability,
+                copy.fencing,
+                copy.topics,
+                copy.store,
+                copy.conversion,
+                copy.sinkRetentionsMs,
+                copy.zoneRules,
+                copy.wiring,
+                copy.successor,
+                copy.undone);
+    }
+
+    private final class Copy {
+        int version = version();
+        String id = id();
+        String name = name();
+        String fingerprint = fingerprint();
+        Map<String, String> params = params();
+        JobSpec spec = spec();
+        Durability durability = durability();
+        Fencing fencing = fencing();
+        Map<String, TopicIdentity> topics = topics();
+        String store = store();
+
+        @Nullable
+        Conversion conversion = conversion();
+
+        Map<String, Long> sinkRetentionsMs = sinkRetentionsMs();
+
+        @Nullable
+        String zoneRules = zoneRules();
+
+        @Nullable
+        Wiring wiring = wiring();
+
+        @Nullable
+        Incarnation successor = successor();
+
+        int undone = undone();
     }
 }

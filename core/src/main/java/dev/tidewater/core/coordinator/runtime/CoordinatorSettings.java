@@ -3,6 +3,7 @@ package dev.tidewater.core.coordinator.runtime;
 import dev.tidewater.core.ledger.LedgerCursor;
 import dev.tidewater.core.plan.PaceLimits;
 import java.time.Duration;
+import java.util.function.Consumer;
 
 /// A coordinator's timing and limits.
 ///
@@ -77,96 +78,61 @@ public record CoordinatorSettings(
     }
 
     public CoordinatorSettings withExpectedWorkers(int workers) {
-        return new CoordinatorSettings(
-                workers,
-                placementWaitMs,
-                standbys,
-                silenceMs,
-                leaderTimeoutMs,
-                summaryInterval,
-                inputRetentionMs,
-                pointReachMs,
-                pace,
-                stuckInputs,
-                latencyTargetMs);
+        return changed(copy -> copy.expectedWorkers = workers);
     }
 
     public CoordinatorSettings withPace(PaceLimits limits) {
-        return new CoordinatorSettings(
-                expectedWorkers,
-                placementWaitMs,
-                standbys,
-                silenceMs,
-                leaderTimeoutMs,
-                summaryInterval,
-                inputRetentionMs,
-                pointReachMs,
-                limits,
-                stuckInputs,
-                latencyTargetMs);
+        return changed(copy -> copy.pace = limits);
     }
 
     public CoordinatorSettings withStandbys(int followers) {
-        return new CoordinatorSettings(
-                expectedWorkers,
-                placementWaitMs,
-                followers,
-                silenceMs,
-                leaderTimeoutMs,
-                summaryInterval,
-                inputRetentionMs,
-                pointReachMs,
-                pace,
-                stuckInputs,
-                latencyTargetMs);
+        return changed(copy -> copy.standbys = followers);
     }
 
     public CoordinatorSettings withSummaryInterval(int records) {
-        return new CoordinatorSettings(
-                expectedWorkers,
-                placementWaitMs,
-                standbys,
-                silenceMs,
-                leaderTimeoutMs,
-                records,
-                inputRetentionMs,
-                pointReachMs,
-                pace,
-                stuckInputs,
-                latencyTargetMs);
+        return changed(copy -> copy.summaryInterval = records);
     }
 
     public CoordinatorSettings withInputRetention(long retentionMs) {
-        return new CoordinatorSettings(
-                expectedWorkers,
-                placementWaitMs,
-                standbys,
-                silenceMs,
-                leaderTimeoutMs,
-                summaryInterval,
-                retentionMs,
-                pointReachMs,
-                pace,
-                stuckInputs,
-                latencyTargetMs);
+        return changed(copy -> copy.inputRetentionMs = retentionMs);
     }
 
     public CoordinatorSettings withPointReach(long reachMs) {
-        return new CoordinatorSettings(
-                expectedWorkers,
-                placementWaitMs,
-                standbys,
-                silenceMs,
-                leaderTimeoutMs,
-                summaryInterval,
-                inputRetentionMs,
-                reachMs,
-                pace,
-                stuckInputs,
-                latencyTargetMs);
+        return changed(copy -> copy.pointReachMs = reachMs);
     }
 
     public long reachMs() {
         return Math.min(pointReachMs, inputRetentionMs);
+    }
+
+    private CoordinatorSettings changed(Consumer<Copy> change) {
+        Copy copy = new Copy();
+        change.accept(copy);
+        return new CoordinatorSettings(
+                copy.expectedWorkers,
+                copy.placementWaitMs,
+                copy.standbys,
+                copy.silenceMs,
+                copy.leaderTimeoutMs,
+                copy.summaryInterval,
+                copy.inputRetentionMs,
+                copy.pointReachMs,
+                copy.pace,
+                copy.stuckInputs,
+                copy.latencyTargetMs);
+    }
+
+    private final class Copy {
+        int expectedWorkers = expectedWorkers();
+        long placementWaitMs = placementWaitMs();
+        int standbys = standbys();
+        long silenceMs = silenceMs();
+        long leaderTimeoutMs = leaderTimeoutMs();
+        int summaryInterval = summaryInterval();
+        long inputRetentionMs = inputRetentionMs();
+        long pointReachMs = pointReachMs();
+        PaceLimits pace = pace();
+        StuckPolicy stuckInputs = stuckInputs();
+        long latencyTargetMs = latencyTargetMs();
     }
 }
