@@ -46,7 +46,7 @@ class ManualTest {
     private static final String PACKAGE = "java/dev/tidewater/examples/payments/";
 
     private static final List<String> PAGES =
-            List.of("concepts", "first-job", "jobs", "codecs", "bridges", "device-time", "calls");
+            List.of("concepts", "first-job", "jobs", "codecs", "bridges", "device-time", "calls", "../README");
 
     record Charge(String id, long cents) {}
 
