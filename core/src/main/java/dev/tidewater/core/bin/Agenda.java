@@ -1,29 +1,31 @@
 package dev.tidewater.core.bin;
 
+import static dev.tidewater.core.bin.AgendaFormat.PAGE_BYTES;
+import static dev.tidewater.core.bin.AgendaFormat.readEntries;
+import static dev.tidewater.core.bin.AgendaFormat.writeEntry;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.core.bin.AgendaFormat.Page;
+import dev.tidewater.core.bin.AgendaFormat.Taker;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.wire.ByteReader;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /// A bin's future: its timers and, in a later stage, the records that wait for the frontier.
 ///
-/// The heap holds a bounded part. The rest is kept in pages among the bin's cells, and comes back when it is due.
+/// The heap holds a bounded part. The rest is kept in [AgendaPages], and comes back when it is due.
 ///
 /// The entries of one [Turn] can be more than the heap holds. They then come back in *portions*. Each is all of them
 /// below the [Floor] of the pages with the rest, which wait until it is gone. What is loaded and lies above that floor
@@ -33,7 +35,6 @@ import org.jspecify.annotations.Nullable;
 /// All that looks at [Moment]s first moves the queue's entries of those times into them.
 public final class Agenda {
     static final long NEVER = Long.MAX_VALUE;
-    public static final int PAGE_BYTES = 8 << 10;
     private static final int PAGES_PER_STEP = 8;
     /// A page with one large entry can be hundreds of times the usual size.
     private static final int PAGE_BYTES_PER_STEP = 2 * PAGES_PER_STEP * PAGE_BYTES;
@@ -51,104 +52,13 @@ public final class Agenda {
     /// Shared by the agendas that have never had any, and never changed.
     private static final TreeMap<Long, Moment> NO_MOMENTS = new TreeMap<>();
 
-    private static final TreeSet<Page> NO_PAGES = new TreeSet<>();
-
-    public interface Taker {
-        void take(long timeMs, Slice entry);
-    }
-
-    /// Some entries that are kept in a cell.
-    ///
-    /// @param floor none of its entries for `firstMs` lies below it. It is not stored.
-    public record Page(long firstMs, Floor floor, long number) implements Comparable<Page> {
-        public static final Floor UNKNOWN = Floor.OF_TIMERS;
-
-        @Override
-        public int compareTo(Page other) {
-            int order = firstMs != other.firstMs ? Long.compare(firstMs, other.firstMs) : floor.compareTo(other.floor);
-            return order != 0 ? order : Long.compare(number, other.number);
-        }
-
-        /// The earliest that it may start with.
-        long firstTurn() {
-            return floor.isAmongTimers() ? Turn.ofTimers(firstMs) : Turn.ofRecords(firstMs);
-        }
-
-        public Slice cell() {
-            return cellOf(number);
-        }
-    }
-
-    /// Pages count up from 0, and the negative numbers are a [BoundedCover]'s.
-    static Slice cellOf(long number) {
-        return Slice.of(ByteBuffer.allocate(Integer.BYTES + Long.BYTES)
-                .putInt(CellNames.AGENDA_STATE)
-                .putLong(number)
-                .array());
-    }
-
-    /// Fills pages with entries that come in the order of their turns.
-    private final class PageWriter {
-        private final ByteWriter bytes = new ByteWriter();
-        /// Exact floors take heap, so only a crowd's pages have them, and those of a source's events, which are short.
-        private final boolean isOfCrowd;
-
-        private long firstMs;
-        private Floor floor = Page.UNKNOWN;
-
-        PageWriter(boolean isOfCrowd) {
-            this.isOfCrowd = isOfCrowd;
-        }
-
-        void add(long timeMs, Slice entry) {
-            if (bytes.length() == 0) {
-                firstMs = timeMs;
-                Floor ofKind = Entries.isTimer(entry) ? Floor.OF_TIMERS : Floor.OF_RECORDS;
-                floor = isOfCrowd || (isOfSource && !ofKind.isAmongTimers()) ? Floor.of(entry, order) : ofKind;
-            } else if (timeMs == firstMs && floor.isExact()) {
-                Floor own = Floor.of(entry, order);
-                floor = own.compareTo(floor) < 0 ? own : floor;
-            }
-            writeEntry(bytes, timeMs, entry);
-            if (bytes.length() >= PAGE_BYTES) {
-                flush();
-            }
-        }
-
-        void flush() {
-            if (bytes.length() > 0) {
-                Page page = new Page(firstMs, floor.isExact() ? floor.copy() : floor, pagesWritten++);
-                cells.put(page.cell(), new Slice().set(bytes));
-                list(page);
-                shortPage = bytes.length() < PAGE_BYTES ? page : null;
-                shortPageBytes = bytes.length();
-                bytes.truncate(0);
-            }
-        }
-
-        /// Adds the entries of the agenda's last short page to an unfinished one, if there are too many pages.
-        void absorbShortPage() {
-            Page other = shortPage;
-            if (other != null
-                    && bytes.length() > 0
-                    && shortPageBytes < Math.min(budget.leastPageBytes(), PAGE_BYTES)
-                    && pages.contains(other)
-                    && cells.getNow(other.cell(), bytes) == BinState.Lookup.FOUND) {
-                drop(other);
-                if (other.compareTo(new Page(firstMs, floor, pagesWritten)) < 0) {
-                    firstMs = other.firstMs();
-                    floor = other.floor();
-                }
-            }
-        }
-    }
-
     private final BinState cells;
     private final boolean isOfSource;
     private final AgendaBudget budget;
     /// By [Turn].
     private TreeMap<Long, Moment> moments = NO_MOMENTS;
-    private TreeSet<Page> pages = NO_PAGES;
+
+    private final AgendaPages pages;
 
     /// Null until it has had an entry.
     private @Nullable EventQueue queue;
@@ -163,11 +73,6 @@ public final class Agenda {
     private long laterTurn = Turn.NEVER;
     private @Nullable DueIndex due;
     private boolean isClosed;
-    private long pagesWritten;
-    /// The page that was written last, unless it is full. It may have been loaded since.
-    private @Nullable Page shortPage;
-
-    private int shortPageBytes;
     private long heapBytes;
     /// What its last spill could not move, or [#OFFERED]. It asks to spill again once it has enough more than that.
     private long unspillableBytes;
@@ -186,13 +91,12 @@ public final class Agenda {
     private long leftByCutBytes;
     /// Null until an entry of [#nextTurn] has been applied that is a total. It lasts through all portions.
     private @Nullable BoundedCover cover;
-    /// What the pages' floors go by.
-    private @Nullable RecordOrder order;
 
     Agenda(BinState cells, AgendaBudget budget, boolean isOfSource) {
         this.cells = cells;
         this.isOfSource = isOfSource;
         this.budget = budget;
+        this.pages = new AgendaPages(cells, budget);
         budget.join();
     }
 
@@ -415,16 +319,12 @@ public final class Agenda {
 
     /// The moments up to a time, as far as all of their entries are on the heap, or a portion.
     Collection<Moment> whole(long throughMs) {
-        if (throughMs < 0 || (!hasPortion && firstPagedTurn() == Turn.ofTimers(0))) {
+        if (throughMs < 0 || (!hasPortion && pages.firstTurn() == Turn.ofTimers(0))) {
             return List.of();
         }
-        long lastTurn = Math.min(Turn.ofRecords(throughMs), hasPortion ? nextTurn : firstPagedTurn() - 1);
+        long lastTurn = Math.min(Turn.ofRecords(throughMs), hasPortion ? nextTurn : pages.firstTurn() - 1);
         return moments.headMap(unqueueAhead(lastTurn) ? lastTurn : queuedTurn() - 1, true)
                 .values();
-    }
-
-    private long firstPagedTurn() {
-        return pages.isEmpty() ? Turn.NEVER : pages.first().firstTurn();
     }
 
     /// Brings back pages until the first `count` entries up to a time are on the heap, where they may be spilled
@@ -434,7 +334,7 @@ public final class Agenda {
                 && budget.allowsLoadingAhead()
                 && !hasWhole(throughMs, count)
                 && !hasPortion
-                && !hasEnoughFor(firstPagedTurn())) {
+                && !hasEnoughFor(pages.firstTurn())) {
             if (loadPages(Turn.ofRecords(pages.first().firstMs())) == 0) {
                 return false;
             }
@@ -457,37 +357,24 @@ public final class Agenda {
         long turn = nextTurn;
         keptThroughMs = Math.max(keptThroughMs, nextMs());
         pinnedThroughTurn = Math.max(pinnedThroughTurn, turn);
-        goBy(wanted);
+        pages.goBy(wanted);
         unqueue(turn);
         if (!awaitsPage()) {
             return requireNonNull(momentAt(turn)).sortStep();
         }
         if (hasEnoughFor(turn)) {
             Moment crowd = requireNonNull(momentAt(turn));
-            return crowd.isSorted() && crowd.arrange(order) ? cutPortion(crowd) : Math.max(crowd.sortStep(), 1);
+            return crowd.isSorted() && crowd.arrange(pages.order()) ? cutPortion(crowd) : Math.max(crowd.sortStep(), 1);
         }
         int loaded = loadDuePages(turn);
-        if (loaded > 0 && firstPagedTurn() == turn && budget.isFarOverdrawn()) {
+        if (loaded > 0 && pages.firstTurn() == turn && budget.isFarOverdrawn()) {
             spill(); // The pages have brought entries of later turns along.
         }
         return loaded * ENTRIES_PER_PAGE;
     }
 
-    /// Forgets the floors that another order of records has given.
-    private void goBy(@Nullable RecordOrder wanted) {
-        if (!Objects.equals(order, wanted) && (order == null || !order.agreesWith(wanted))) {
-            for (Page page : List.copyOf(pages)) {
-                if (page.floor().isExact() && !page.floor().isAmongTimers()) {
-                    pages.remove(page);
-                    pages.add(new Page(page.firstMs(), Floor.OF_RECORDS, page.number()));
-                }
-            }
-        }
-        order = wanted;
-    }
-
     private boolean awaitsPage() {
-        return !hasPortion && !pages.isEmpty() && firstPagedTurn() <= nextTurn;
+        return !hasPortion && !pages.isEmpty() && pages.firstTurn() <= nextTurn;
     }
 
     /// Whether the heap has as many entries for the first page's turn as it should have at once. Without an exact floor
@@ -505,10 +392,11 @@ public final class Agenda {
         moments.remove(nextTurn);
         forget(crowd);
         due = null;
+        RecordOrder order = pages.order();
         Floor paged = pages.first().floor();
         Slice first = crowd.entry(0);
         hasPortion = paged.isAbove(first, order);
-        PageWriter writer = new PageWriter(true);
+        AgendaPages.Writer writer = pages.writer(true, isOfSource);
         for (Slice entry : crowd.rest()) {
             if (hasPortion
                     ? paged.isAbove(entry, order)
@@ -651,7 +539,7 @@ public final class Agenda {
     }
 
     private void findNext() {
-        unqueuedTurn = Math.min(moments.isEmpty() ? Turn.NEVER : moments.firstKey(), firstPagedTurn());
+        unqueuedTurn = Math.min(moments.isEmpty() ? Turn.NEVER : moments.firstKey(), pages.firstTurn());
         nextTurn = Math.min(unqueuedTurn, queuedTurn());
     }
 
@@ -670,10 +558,7 @@ public final class Agenda {
         int readBytes = 0;
         boolean isBehindCold = false;
         ByteWriter bytes = new ByteWriter();
-        for (Page page : pages.stream()
-                .takeWhile(each -> each.firstTurn() <= turn)
-                .limit(PAGES_PER_STEP)
-                .toList()) {
+        for (Page page : pages.startingBy(turn, PAGES_PER_STEP)) {
             bytes.truncate(0);
             switch (cells.get(page.cell(), bytes)) {
                 case COLD -> isBehindCold = true;
@@ -681,7 +566,7 @@ public final class Agenda {
                 case FOUND -> {
                     if (!isBehindCold || !page.floor().isExact()) {
                         takeBack(new Slice().set(bytes), turn);
-                        drop(page);
+                        pages.drop(page);
                         loaded++;
                     }
                 }
@@ -720,18 +605,6 @@ public final class Agenda {
         }
     }
 
-    private void list(Page page) {
-        allocate();
-        pages.add(page);
-        budget.countPages(1);
-    }
-
-    private void drop(Page page) {
-        cells.remove(page.cell());
-        pages.remove(page);
-        budget.countPages(-1);
-    }
-
     /// Moves the later half of its entries to pages, or all if the budget says so, as far as they may leave.
     void spill() {
         long leftBytes = budget.takesAll(heapBytes) ? 0 : Math.max(heapBytes / 2, heapBytes - MOST_SPILLED_BYTES);
@@ -764,7 +637,7 @@ public final class Agenda {
 
     /// @param entries gives them in the order of their turns
     private void toPages(Consumer<Taker> entries) {
-        PageWriter writer = new PageWriter(false);
+        AgendaPages.Writer writer = pages.writer(false, isOfSource);
         entries.accept(writer::add);
         writer.absorbShortPage();
         writer.flush();
@@ -774,29 +647,14 @@ public final class Agenda {
         return turn > pinnedThroughTurn && (Turn.timeMs(turn) > keptThroughMs || budget.isFarOverdrawn());
     }
 
-    public static void writeEntry(ByteWriter out, long timeMs, Slice entry) {
-        out.putVarint(timeMs);
-        out.putVarint(entry.length());
-        entry.copyTo(out);
-    }
-
-    public static void readEntries(ByteReader in, Taker taker) {
-        Slice entry = new Slice();
-        while (in.remaining() > 0) {
-            long timeMs = in.getVarint();
-            taker.take(timeMs, in.getBytes((int) in.getVarint(), entry));
-        }
-    }
-
     /// Takes the agenda as it is now, cheaply. The result writes it out, on any thread.
     Consumer<ByteWriter> capture() {
-        long written = pagesWritten;
-        List<Page> index = List.copyOf(pages);
+        Consumer<ByteWriter> index = pages.capture();
         List<Map.Entry<Long, Iterable<Slice>>> near = new ArrayList<>(moments.size());
         moments.values().forEach(moment -> near.add(Map.entry(moment.timeMs, moment.rest())));
         List<Slice> queued = queue == null ? List.of() : queue.share();
         return out -> {
-            writePages(out, written, index);
+            index.accept(out);
             queued.forEach(part -> part.copyTo(out));
             near.forEach(moment -> moment.getValue().forEach(entry -> writeEntry(out, moment.getKey(), entry)));
         };
@@ -804,39 +662,18 @@ public final class Agenda {
 
     /// Reads what a capture wrote, which takes up the rest of `in`.
     void restore(ByteReader in) {
-        pagesWritten = in.getVarint();
-        readPages(in, this::list);
+        pages.restore(in);
+        if (!pages.isEmpty()) {
+            allocate();
+        }
         findNext();
         readEntries(in, this::add);
-    }
-
-    /// Shows the entries that a capture wrote. Those in pages are not among them.
-    public static void readCaptured(ByteReader in, Taker taker) {
-        var _ = in.getVarint();
-        readPages(in, _ -> {});
-        readEntries(in, taker);
-    }
-
-    public static void writePages(ByteWriter out, long written, List<Page> index) {
-        out.putVarint(written);
-        out.putVarint(index.size());
-        for (Page page : index) {
-            out.putVarint(page.firstMs());
-            out.putVarint(page.number());
-        }
-    }
-
-    private static void readPages(ByteReader in, Consumer<Page> taker) {
-        for (long left = in.getVarint(); left > 0; left--) {
-            taker.accept(new Page(in.getVarint(), Page.UNKNOWN, in.getVarint()));
-        }
     }
 
     @SuppressWarnings("ReferenceEquality") // An empty map of its own is kept.
     private void allocate() {
         if (moments == NO_MOMENTS) {
             moments = new TreeMap<>();
-            pages = new TreeSet<>();
         }
     }
 }

@@ -97,6 +97,6 @@ final class BoundedCover {
     }
 
     private static Slice cellOf(int bucket) {
-        return Agenda.cellOf(~bucket);
+        return AgendaFormat.cellOf(~bucket);
     }
 }

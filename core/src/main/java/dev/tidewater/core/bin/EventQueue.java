@@ -74,7 +74,7 @@ final class EventQueue {
         }
         Chunk chunk = last == null || isFull(last, entry) ? addChunk(timeMs) : last;
         heapBytes -= chunk.heapBytes();
-        Agenda.writeEntry(chunk.bytes, timeMs, entry);
+        AgendaFormat.writeEntry(chunk.bytes, timeMs, entry);
         heapBytes += chunk.heapBytes();
         lastMs = timeMs;
         lastLane = lane;
@@ -85,7 +85,7 @@ final class EventQueue {
     /// An array grows by doubling, so one that has reached half a page is only filled up.
     private static boolean isFull(Chunk chunk, Slice entry) {
         int room = chunk.bytes.array().length;
-        return room > Agenda.PAGE_BYTES / 2 && chunk.bytes.length() + entry.length() + 2 * Long.BYTES > room;
+        return room > AgendaFormat.PAGE_BYTES / 2 && chunk.bytes.length() + entry.length() + 2 * Long.BYTES > room;
     }
 
     private Chunk addChunk(long timeMs) {
@@ -97,7 +97,7 @@ final class EventQueue {
             nextTurn = Turn.ofRecords(timeMs);
         } else {
             last.next = chunk;
-            chunk.bytes.truncate(chunk.bytes.reserve(Agenda.PAGE_BYTES));
+            chunk.bytes.truncate(chunk.bytes.reserve(AgendaFormat.PAGE_BYTES));
         }
         last = chunk;
         heapBytes += chunk.heapBytes();

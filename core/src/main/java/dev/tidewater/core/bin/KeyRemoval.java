@@ -42,9 +42,9 @@ final class KeyRemoval implements AutoCloseable {
 
     private Slice withoutTimers(Slice page) {
         ByteWriter rest = new ByteWriter();
-        Agenda.readEntries(new ByteReader().reset(page), (timeMs, entry) -> {
+        AgendaFormat.readEntries(new ByteReader().reset(page), (timeMs, entry) -> {
             if (!isTimerOfKey(entry)) {
-                Agenda.writeEntry(rest, timeMs, entry);
+                AgendaFormat.writeEntry(rest, timeMs, entry);
             }
         });
         return new Slice().set(rest);

@@ -4,7 +4,7 @@ import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.graph.FixedWindows;
 import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.base.KeyHash;
-import dev.tidewater.core.bin.Agenda;
+import dev.tidewater.core.bin.AgendaFormat;
 import dev.tidewater.core.bin.CellNames;
 import dev.tidewater.core.bin.Entries;
 import dev.tidewater.core.bin.StoredBin;
@@ -57,7 +57,7 @@ public final class BinAssembler {
     private final String input;
 
     private final Map<String, Operator> operators = new HashMap<>();
-    private final Map<Integer, List<Agenda.Page>> pages = new HashMap<>();
+    private final Map<Integer, List<AgendaFormat.Page>> pages = new HashMap<>();
 
     /// By lane, the last copy that it has had from each origin.
     private final Map<Integer, Map<LaneId, Long>> forwarded = new HashMap<>();
@@ -108,9 +108,9 @@ public final class BinAssembler {
     /// What a bin has beside its cells, once every intake has been flushed.
     public synchronized byte[] extraOf(int bin) {
         ByteWriter out = new ByteWriter();
-        List<Agenda.Page> index = pages.getOrDefault(bin, List.of());
+        List<AgendaFormat.Page> index = pages.getOrDefault(bin, List.of());
         StoredBin.writeUnused(out, stage, forwarded.getOrDefault(bin / stage.binsPerLane(), Map.of()));
-        Agenda.writePages(out, index.size(), index);
+        AgendaFormat.writePages(out, index.size(), index);
         return out.toArray();
     }
 
@@ -119,9 +119,9 @@ public final class BinAssembler {
         return waitingThroughMs.get();
     }
 
-    private synchronized Agenda.Page addPage(int bin, long firstMs) {
-        List<Agenda.Page> index = pages.computeIfAbsent(bin, _ -> new ArrayList<>());
-        index.add(new Agenda.Page(firstMs, Agenda.Page.UNKNOWN, index.size()));
+    private synchronized AgendaFormat.Page addPage(int bin, long firstMs) {
+        List<AgendaFormat.Page> index = pages.computeIfAbsent(bin, _ -> new ArrayList<>());
+        index.add(new AgendaFormat.Page(firstMs, AgendaFormat.Page.UNKNOWN, index.size()));
         return index.getLast();
     }
 
@@ -233,10 +233,10 @@ public final class BinAssembler {
         private void writePage(int bin, Iterator<Entry> rest) throws IOException {
             scratch.truncate(0);
             long firstMs = Long.MAX_VALUE;
-            while (rest.hasNext() && scratch.length() < Agenda.PAGE_BYTES) {
+            while (rest.hasNext() && scratch.length() < AgendaFormat.PAGE_BYTES) {
                 Entry entry = rest.next();
                 firstMs = Math.min(firstMs, entry.timeMs());
-                Agenda.writeEntry(scratch, entry.timeMs(), entry.bytes());
+                AgendaFormat.writeEntry(scratch, entry.timeMs(), entry.bytes());
             }
             cells.put(bin, addPage(bin, firstMs).cell(), new Slice().set(scratch));
         }

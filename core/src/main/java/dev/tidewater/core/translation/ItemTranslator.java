@@ -6,7 +6,7 @@ import dev.tidewater.api.State;
 import dev.tidewater.api.graph.FixedWindows;
 import dev.tidewater.api.graph.Graph;
 import dev.tidewater.api.graph.Node;
-import dev.tidewater.core.bin.Agenda;
+import dev.tidewater.core.bin.AgendaFormat;
 import dev.tidewater.core.bin.CellNames;
 import dev.tidewater.core.bin.Entries;
 import dev.tidewater.core.bin.StoredBin;
@@ -42,7 +42,7 @@ public final class ItemTranslator implements Exporter.Translator {
     /// not look like its repeat.
     private static final long LOST = 1L << 62;
 
-    private static final Agenda.Taker READ_AGAIN = (_, _) -> {};
+    private static final AgendaFormat.Taker READ_AGAIN = (_, _) -> {};
 
     private record Owner(String operator, String state, boolean isWindow) {}
 
@@ -53,7 +53,7 @@ public final class ItemTranslator implements Exporter.Translator {
     private final boolean resizes;
     private final Reuse reuse;
     private final long cutMs;
-    private final Agenda.Taker leftOut;
+    private final AgendaFormat.Taker leftOut;
     /// By the states' numbers.
     private final Map<Integer, Owner> owners = new HashMap<>();
     /// By their numbers, the operators whose timers are listed.
@@ -73,7 +73,12 @@ public final class ItemTranslator implements Exporter.Translator {
     ///
     /// @param resizes see [SaveOrder#resizes]
     ItemTranslator(
-            Layout layout, int stage, long cutMs, boolean resizes, Map<String, Reuse> reused, Agenda.Taker leftOut) {
+            Layout layout,
+            int stage,
+            long cutMs,
+            boolean resizes,
+            Map<String, Reuse> reused,
+            AgendaFormat.Taker leftOut) {
         this.leftOut = leftOut;
         this.cutMs = cutMs;
         this.resizes = resizes;
@@ -103,7 +108,9 @@ public final class ItemTranslator implements Exporter.Translator {
         int number = in.reset(name).getInt();
         Owner owner = owners.get(number);
         if (number == CellNames.AGENDA_STATE) {
-            checked(sink, out -> Agenda.readEntries(in.reset(value), (timeMs, entry) -> readEntry(timeMs, entry, out)));
+            checked(
+                    sink,
+                    out -> AgendaFormat.readEntries(in.reset(value), (timeMs, entry) -> readEntry(timeMs, entry, out)));
         } else if (owner != null && owner.isWindow()) {
             in.getSized(key);
             long startMs = in.getLong();
@@ -122,7 +129,7 @@ public final class ItemTranslator implements Exporter.Translator {
     public BinCounts readExtra(int bin, ByteBuffer extra, Item.Sink sink) throws IOException {
         StoredBin stored = StoredBin.read(extra, stage);
         checked(sink, out -> {
-            Agenda.readCaptured(stored.agenda(), (timeMs, entry) -> readEntry(timeMs, entry, out));
+            AgendaFormat.readCaptured(stored.agenda(), (timeMs, entry) -> readEntry(timeMs, entry, out));
             WindowTables.readRows(stored.rows(), (window, rowKey, total) -> {
                 Owner owner = owners.get(window.state());
                 if (owner != null) {

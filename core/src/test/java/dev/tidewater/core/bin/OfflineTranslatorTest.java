@@ -120,7 +120,7 @@ class OfflineTranslatorTest {
             windows.add(open.startMs() + " " + open.closingMs() + " "
                     + Codecs.decode(countsOf(layout), open.total().toArray()));
         };
-        translator.readCell(new Agenda.Page(0, Agenda.Page.UNKNOWN, 0).cell(), new Slice().set(page), sink);
+        translator.readCell(new AgendaFormat.Page(0, AgendaFormat.Page.UNKNOWN, 0).cell(), new Slice().set(page), sink);
         translator.endBin(0, sink);
         return windows;
     }
@@ -146,7 +146,7 @@ class OfflineTranslatorTest {
     private void add(long timeMs, Slice cause, byte[] value) {
         ByteWriter entry = new ByteWriter();
         Entries.writeRecord(entry, cause, Slice.of(new byte[1]), Slice.of(value), Envelope.NONE);
-        Agenda.writeEntry(page, timeMs, new Slice().set(entry));
+        AgendaFormat.writeEntry(page, timeMs, new Slice().set(entry));
     }
 
     @SuppressWarnings("unchecked")
@@ -162,7 +162,7 @@ class OfflineTranslatorTest {
             items.add(record.timeMs() + " " + record.offset() + " "
                     + new String(record.value().toArray(), UTF_8));
         };
-        translator.readCell(new Agenda.Page(0, Agenda.Page.UNKNOWN, 0).cell(), new Slice().set(page), sink);
+        translator.readCell(new AgendaFormat.Page(0, AgendaFormat.Page.UNKNOWN, 0).cell(), new Slice().set(page), sink);
         translator.endBin(0, sink);
         return items;
     }
