@@ -1,5 +1,6 @@
 package dev.tidewater.api;
 
+import dev.tidewater.api.graph.Varints;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
@@ -86,15 +87,12 @@ final class AvroBytes {
     }
 
     private long number() throws IOException {
-        long zigzag = 0;
-        for (int shift = 0; shift < Long.SIZE; shift += 7) {
-            byte group = in.get(take(1));
-            zigzag |= (group & 0x7fL) << shift;
-            if (group >= 0 && (shift < 63 || group <= 1)) {
-                return (zigzag >>> 1) ^ -(zigzag & 1);
-            }
+        int length = Varints.length(bytes, in.position(), in.limit());
+        int at = take(length == 0 ? Varints.MAX_LENGTH : length);
+        if (!Varints.fits(bytes, at, length)) {
+            throw new IOException("a number has more than 64 bits");
         }
-        throw new IOException("a number has more than 64 bits");
+        return Varints.fromZigzag(Varints.get(bytes, at, length));
     }
 
     /// Passes some bytes, and returns where they start.

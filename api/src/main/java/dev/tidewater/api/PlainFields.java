@@ -1,6 +1,7 @@
 package dev.tidewater.api;
 
 import com.google.protobuf.WireFormat;
+import dev.tidewater.api.graph.Varints;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -162,29 +163,20 @@ final class PlainFields {
             long lastBits = ~word & 0x8080_8080_8080_8080L;
             if (lastBits != 0) {
                 at = next + ((Long.numberOfTrailingZeros(lastBits) + 1) >>> 3);
-                return gather(word & (lastBits ^ (lastBits - 1)));
+                return Varints.gather(word & (lastBits ^ (lastBits - 1)));
             }
         }
         return varintByBytes();
     }
 
-    /// Puts the low seven bits of each byte side by side.
-    private static long gather(long groups) {
-        long word = (groups & 0x007f_007f_007f_007fL) | (groups & 0x7f00_7f00_7f00_7f00L) >>> 1;
-        word = (word & 0x0000_3fff_0000_3fffL) | (word & 0x3fff_0000_3fff_0000L) >>> 2;
-        return (word & 0x0fff_ffffL) | (word >>> 32) << 28;
-    }
-
     private long varintByBytes() {
-        long value = 0;
-        for (int shift = 0; shift < Long.SIZE && at < end; shift += 7) {
-            byte group = bytes[at++];
-            value |= (group & 0x7fL) << shift;
-            if (group >= 0 && (shift < 63 || group <= 1)) {
-                return value;
-            }
+        int from = at;
+        int length = Varints.length(bytes, from, end);
+        if (!Varints.fits(bytes, from, length)) {
+            at = LOST;
+            return 0;
         }
-        at = LOST;
-        return 0;
+        at = from + length;
+        return Varints.get(bytes, from, length);
     }
 }

@@ -1,6 +1,8 @@
 package dev.tidewater.api.fields;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.graph.Varints;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -46,8 +48,7 @@ final class Wire {
     }
 
     static long signed(ByteBuffer in) {
-        long zigzag = varint(in);
-        return (zigzag >>> 1) ^ -(zigzag & 1);
+        return Varints.fromZigzag(varint(in));
     }
 
     static void putBytes(byte[] bytes, ByteWriter out) {
@@ -71,12 +72,18 @@ final class Wire {
     }
 
     private static long varint(ByteBuffer in) {
-        long value = 0;
-        byte group = -1;
-        for (int shift = 0; group < 0; shift += 7) {
-            group = in.get();
-            value |= (group & 0x7fL) << shift;
+        byte first = in.get();
+        return first >= 0 ? first : longVarint(in);
+    }
+
+    /// Its first byte has been passed.
+    private static long longVarint(ByteBuffer in) {
+        int at = in.arrayOffset() + in.position() - 1;
+        int length = Varints.length(in.array(), at, in.arrayOffset() + in.limit());
+        if (length == 0) {
+            throw new BufferUnderflowException();
         }
-        return value;
+        in.position(in.position() + length - 1);
+        return Varints.get(in.array(), at, length);
     }
 }

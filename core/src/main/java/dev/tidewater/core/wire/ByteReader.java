@@ -1,6 +1,7 @@
 package dev.tidewater.core.wire;
 
 import dev.tidewater.api.ByteWriter;
+import dev.tidewater.api.graph.Varints;
 import dev.tidewater.core.log.Slice;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -46,14 +47,11 @@ public final class ByteReader {
     }
 
     public long getVarint() {
-        long value = 0;
-        for (int shift = 0; ; shift += 7) {
-            int next = getByte();
-            value |= (long) (next & 0x7f) << shift;
-            if (next < 0x80) {
-                return value;
-            }
+        if (at < end && array[at] >= 0) {
+            return array[at++];
         }
+        int length = Varints.length(array, at, end);
+        return Varints.get(array, take(length == 0 ? remaining() + 1 : length), length);
     }
 
     /// Points `into` at the next `length` bytes.
