@@ -5,7 +5,7 @@ Two features were asked for: adopting a topic as its only writer, and an export 
 
 ## One mechanism for both
 
-Lanes write an ordinary sink, and a copier takes that to the adopted topic. [The architecture](../docs/internals/architecture.md#an-adopted-sink) has the protocol. The rivals were rejected by reasoning, and not built.
+Lanes write an ordinary sink, and a copier takes that to the adopted topic. [The architecture](../docs/internals/adopted-sinks.md) has the protocol. The rivals were rejected by reasoning, and not built.
 
 | Design | Why not |
 |---|---|

@@ -16,7 +16,7 @@ Without one, a standby's records are repeats. But an input may fail on the owner
 | The standby claims a stretch of time ahead | Not built. An input in that stretch that fails everywhere could never be rejected. |
 | **The standby records how far it has got, and sends once it has read that back** | The ledger orders that against any rejection, and the later of the two does not count. A hedge is then true for good, so it needs no fence, lease or scan of its own. Each step costs a trip through the ledger. |
 
-[The architecture](../docs/internals/architecture.md#hedging) has the rules. The price is that an input which fails on its owner alone is not rejected once it has been hedged for. Its bin waits for a retry or a move.
+[The architecture](../docs/internals/standbys.md#hedging) has the rules. The price is that an input which fails on its owner alone is not rejected once it has been hedged for. Its bin waits for a retry or a move.
 
 ## When to hedge
 

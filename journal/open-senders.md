@@ -7,7 +7,7 @@ None of that concerned the lane's own sinks. No log had the phases' times, so lo
 ## The rule
 
 Only a rejection needs the exchanges to be certain. Without one, all that an earlier owner of a deterministic job sends there is a repeat, and all that it reports is true.
-So a tenure now ends when its sinks are certain, and its writer stays an *open sender* until the exchanges are too. [The architecture](../docs/internals/architecture.md#open-senders) has the steps.
+So a tenure now ends when its sinks are certain, and its writer stays an *open sender* until the exchanges are too. [The architecture](../docs/internals/exchanges.md#open-senders) has the steps.
 
 | Choice | Rejected, by reasoning | Why |
 |---|---|---|

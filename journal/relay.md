@@ -8,7 +8,7 @@ The middle part was the longest. It is the record's replication, and the wait fo
 
 ## The relay
 
-A writer's few records now ride with its frontier report, and the leader appends them in the same batch as the frontier. [The architecture](../docs/internals/architecture.md#relayed-records) has the rules.
+A writer's few records now ride with its frontier report, and the leader appends them in the same batch as the frontier. [The architecture](../docs/internals/exchanges.md#relayed-records) has the rules.
 
 The first design had the leader confirm each record, so that the writer need never append it. But a deposed leader's append is acknowledged like any other, though the lane ignores it. So its confirmation would be false,
 unless it first proved that it still led. We let the writer append its own copies too, up to a second later. Marks, checkpoints and releases then wait for what they always did, and a leader may lose whatever it is given.
