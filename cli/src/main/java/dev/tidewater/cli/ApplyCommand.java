@@ -3,6 +3,7 @@ package dev.tidewater.cli;
 import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.coordinator.view.StatusView.UpgradesView;
 import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.core.model.Release;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.ConfigFile;
@@ -17,7 +18,6 @@ import dev.tidewater.node.job.VersionStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -44,12 +44,11 @@ final class ApplyCommand extends Action {
     @Override
     public void run() {
         Config config = JavaOptions.adopt(ConfigFile.read(file).config(ConfigFile.ALL));
-        String fingerprint = JobCode.load(config).fingerprint();
-        Map<String, String> params = config.under(Setting.PARAM_PREFIX);
+        Release wanted = new Release(JobCode.load(config).fingerprint(), config.under(Setting.PARAM_PREFIX));
         Cluster cluster = new Cluster(config);
         JobRecord job = cluster.findJob().orElse(null);
-        boolean isFirst = job == null
-                || (job.fingerprint().equals(fingerprint) && job.params().equals(params));
+        Release first = job == null ? wanted : new Release(job.fingerprint(), job.params());
+        boolean isFirst = wanted.equals(first);
         if (dryRun && job == null) {
             JobCreation.check(config);
             say("It would create the job.");
@@ -60,30 +59,33 @@ final class ApplyCommand extends Action {
             say(CreateCommand.finish(JobCreation.ensure(config, progress()::println), config));
         }
         if (!isFirst || (job != null && cluster.hasRun())) {
-            upgrade(cluster, fingerprint, params, isFirst);
+            apply(cluster, wanted, first);
         } else if (dryRun) {
             say("The job has this code and these parameters, so nothing changes.");
         }
     }
 
-    /// @param isFirst whether those are what the job was created with
-    private void upgrade(Cluster cluster, String fingerprint, Map<String, String> params, boolean isFirst) {
+    private void apply(Cluster cluster, Release wanted, Release first) {
         UpgradesView upgrades = cluster.operator()
                 .awaitStatus(reason -> say("Waiting: " + reason))
                 .upgrades();
         VersionStore versions = cluster.versions();
-        VersionStore.Recipe newest = versions.newest(upgrades.versions());
-        boolean hasCode = newest.fingerprint().equals(fingerprint);
-        if (hasCode && newest.params().equals(params)) {
-            say("Version %d has this code and these parameters, so nothing changes."
-                    .formatted(JobVersion.newestOf(upgrades.versions()).number()));
-            return;
+        VersionStore.Recipe recipe = versions.newest(upgrades.versions());
+        Release newest = new Release(recipe.fingerprint(), recipe.params());
+        switch (wanted.stepFor(first, newest, Objects.requireNonNullElse(recipe.madeUnder(), 0) < Rules.SEVENTH)) {
+            case NOTHING ->
+                say("Version %d has this code and these parameters, so nothing changes."
+                        .formatted(JobVersion.newestOf(upgrades.versions()).number()));
+            case KEEP_NEWEST ->
+                say("The configuration names the job's first version, as releases before 0.7.0 demanded, so the newest"
+                        + " version stays. Name that one, or go back with `tidewater upgrade`.");
+            case UPGRADE -> upgrade(cluster, versions, upgrades, wanted, newest);
         }
-        if (isFirst && Objects.requireNonNullElse(newest.madeUnder(), 0) < Rules.SEVENTH) {
-            say("The configuration names the job's first version, as releases before 0.7.0 demanded, so the newest"
-                    + " version stays. Name that one, or go back with `tidewater upgrade`.");
-            return;
-        }
+    }
+
+    private void upgrade(
+            Cluster cluster, VersionStore versions, UpgradesView upgrades, Release wanted, Release newest) {
+        boolean hasCode = newest.fingerprint().equals(wanted.fingerprint());
         String job = cluster.config().get(Setting.JOB);
         if (!hasCode && !JobCode.isJar(job)) {
             throw new UserError("The job runs a jar, and cannot go back to the built-in code. Name a jar.");
@@ -91,7 +93,7 @@ final class ApplyCommand extends Action {
         VersionStore.Draft draft = versions.draft(
                 upgrades,
                 Upgrading.read(hasCode ? null : cluster.config().resolve(job)),
-                params,
+                wanted.params(),
                 new Consent(sameMeaning, List.of(), List.of()),
                 System.currentTimeMillis());
         Upgrading upgrading = new Upgrading(cluster, upgrades, draft, this::say);

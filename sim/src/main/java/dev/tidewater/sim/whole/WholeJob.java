@@ -175,9 +175,13 @@ public record WholeJob(
         return id.startsWith(ID_PREFIX);
     }
 
+    static int editionIn(String id) {
+        return Integer.parseInt(id.substring(ID_PREFIX.length()));
+    }
+
     /// The job's graph in the edition with this id.
     public static Graph editionOf(Graph first, String id) {
-        int edition = Integer.parseInt(id.substring(ID_PREFIX.length()));
+        int edition = editionIn(id);
         return new Graph(
                         first.name(),
                         first.nodes().stream()

@@ -65,6 +65,11 @@ public final class WholeRun {
 
     public static final long FIRST_WITH_ERASURES = FIRST_SEED + ERASING_DIGIT * 10_000_000;
 
+    /// Those with this digit have [Erasures], and get their versions from [Applies].
+    private static final long APPLYING_DIGIT = 3;
+
+    public static final long FIRST_WITH_APPLIES = FIRST_SEED + APPLYING_DIGIT * 10_000_000;
+
     /// Those with this digit, or with five more, have a [SimService].
     private static final long CALLING_DIGIT = 1;
 
@@ -93,6 +98,7 @@ public final class WholeRun {
     private final @Nullable AdoptedTopic adopted;
     private final @Nullable SimService service;
     private final Deployment job;
+    private final @Nullable Applies applies;
     private final Erasures erasures = new Erasures();
 
     /// Null unless the run has erasures.
@@ -145,6 +151,7 @@ public final class WholeRun {
         if (seed >= FIRST_WITH_TRIOS) {
             job.setTrios(new Trios(world.layout(), scheduler, new Dice(-seed).split()));
         }
+        applies = applies(seed) ? new Applies(job, new Dice(seed ^ 3).split()) : null;
         retries = hasExtras ? new Retries(job) : null;
         if (seed >= FIRST_WITH_SURGES) {
             surges.start(job, producers);
@@ -171,11 +178,18 @@ public final class WholeRun {
         if (erases(seed) && dice.chance(0.5)) {
             events.add(dice.below(events.size()), Event.RESTART);
         }
+        if (applies(seed)) {
+            events.add(dice.below(events.size()), Event.UPGRADE);
+        }
         return List.copyOf(events);
     }
 
     private static boolean erases(long seed) {
-        return seed / 10_000_000 % 10 == ERASING_DIGIT;
+        return seed / 10_000_000 % 10 == ERASING_DIGIT || applies(seed);
+    }
+
+    private static boolean applies(long seed) {
+        return seed / 10_000_000 % 10 == APPLYING_DIGIT;
     }
 
     /// Where there are losses, restore points have to reach back over the whole run.
@@ -245,8 +259,14 @@ public final class WholeRun {
 
     private void play(Event event) {
         switch (event) {
-            case MOVES -> move();
-            case UPGRADE -> upgrade();
+            case MOVES -> move(job::suffer);
+            case UPGRADE -> {
+                if (applies != null && dice.chance(0.4)) {
+                    move(this::upgrade);
+                } else {
+                    upgrade();
+                }
+            }
             case RESTART -> restartWorkers();
             case SKIP -> {
                 long value = dice.chance(0.6) ? WholeJob.HANGS : WholeJob.BREAKS;
@@ -291,6 +311,9 @@ public final class WholeRun {
         begin(new Replacement(job, dice, erasures)
                 .replaceBy(new WholeJob(
                         ++lastEdition, partitioning, registry, hasExtras, adopted != null, service, surges::onInput)));
+        if (applies != null) {
+            applies.onRestore(lastEdition);
+        }
         sinceStart = new Accident(job, dice);
         accident = null;
     }
@@ -337,11 +360,12 @@ public final class WholeRun {
         editions.put(fromMs, lastEdition);
     }
 
-    private void move() {
+    private void move(Runnable meanwhile) {
         Operator operator = new Operator(job.cluster(), false);
-        operator.start(3 * SECOND);
-        job.suffer();
-        job.pass(4 * SECOND);
+        long durationNs = (applies == null ? 3 : 9) * SECOND;
+        operator.start(durationNs);
+        meanwhile.run();
+        job.pass(durationNs + SECOND);
         job.await("no worker is left draining", () -> {
             operator.tidyUp();
             return job.view(leader -> leader.status().workers().stream().noneMatch(StatusView.WorkerView::draining))
@@ -377,11 +401,15 @@ public final class WholeRun {
                 job.view(WholeRun::newestVersion).filter(version -> version.id().equals(id));
         job.awaitRunning();
         job.pass(3 * SECOND);
+        if (applies != null) {
+            applies.configure(lastEdition);
+        }
         job.await("the upgrade is recorded", () -> {
             if (recorded.get().isPresent()) {
                 return true;
             }
             job.view(WholeRun::newestVersion)
+                    .filter(_ -> applies == null)
                     .ifPresent(newest -> job.command(
                             "upgrade", leader -> leader.upgrade(newest.number() + 1, id, scheduler.wallMs() + 5_000)));
             return false;
