@@ -102,7 +102,6 @@ class SavepointsTest {
     }
 
     @Test
-    @KnownBug(id = "seed-6204662", failsWith = "had passed that time when it heard of it")
     void aSavepointWorksJustAfterMostNodesWereSuspended() {
         try (Scene scene = started(new Scene(Setup.standard(3, 1)))) {
             List<Node> most = new ArrayList<>(scene.cluster.nodes());

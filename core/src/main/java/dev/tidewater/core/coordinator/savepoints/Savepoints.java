@@ -36,6 +36,7 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,6 +65,7 @@ public final class Savepoints {
     private final SavingLanes lanes;
     private final BooleanSupplier isAnyParked;
     private final Clock clock;
+    private final Supplier<LongStream> brokersMs;
 
     /// Has the store note a final savepoint's time, and tells whether it has.
     private final LongPredicate recordStop;
@@ -99,7 +101,9 @@ public final class Savepoints {
             UnaryOperator<Sighting> withHoles,
             Consumer<Sighting> onLoss,
             Log log,
-            Clock clock) {
+            Clock clock,
+            Supplier<LongStream> brokersMs) {
+        this.brokersMs = brokersMs;
         this.recordStop = recordStop;
         this.expected = expected;
         this.withHoles = withHoles;
@@ -340,12 +344,20 @@ public final class Savepoints {
 
     /// A final savepoint comes after every change that a shared table's topic holds by now has taken effect.
     private long timeFor(SavepointRun run, int doublings) {
-        long wallMs = clock.wallMs();
+        long wallMs = doublings == 0 ? clock.wallMs() : presentOfLanesMs();
         long fromMs = ledger.layout().graph().tables().stream()
                 .filter(_ -> run.stops())
                 .mapToLong(table -> table.effectiveMs(wallMs + Log.SKEW_MS) + 1 - NOTICE_MS)
                 .reduce(wallMs, Math::max);
         return cutTimeMs(fromMs, doublings);
+    }
+
+    /// The agreed time is behind the lanes' if most nodes have just woken from a suspension. Theirs counts only as far
+    /// as a broker's clock shows it too, since they would never get beyond a time that they have leapt to.
+    private long presentOfLanesMs() {
+        return Math.max(
+                clock.wallMs(),
+                Math.min(lanes.reachedMs(), brokersMs.get().max().orElse(0)));
     }
 
     private void attempt(SavepointRun run, Map<Integer, CompletableFuture<SavepointBook.Bridged>> bridges) {

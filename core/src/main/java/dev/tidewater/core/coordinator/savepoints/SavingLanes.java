@@ -126,6 +126,16 @@ final class SavingLanes {
         return hasCounted;
     }
 
+    /// The latest time of any bin's marked output.
+    long reachedMs() {
+        return lanes.stream()
+                .flatMapToLong(lane -> IntStream.range(
+                                0, layout.stage(lane.id().stage()).binsPerLane())
+                        .mapToLong(lane.ledger().marks()::timeMs))
+                .max()
+                .orElse(0);
+    }
+
     boolean isAnyHalted() {
         return lanes.stream().anyMatch(lane -> lane.hold() == Lane.Hold.HALTED);
     }
