@@ -21,10 +21,13 @@ final class Instance {
         reference.readTables(tables::at);
     }
 
-    /// From now on, no state is in memory when an event or a timer begins.
+    /// From now on, no state is in memory when an event or a timer begins, and [SharedParts] are watched.
     void keepStateCold() {
         isCold = true;
-        reference.runs().forEach(run -> run.cold().turnOn());
+        reference.runs().forEach(run -> {
+            run.cold().turnOn();
+            run.sharedParts().turnOn();
+        });
     }
 
     /// Applies an input, and returns what it caused.
@@ -32,7 +35,10 @@ final class Instance {
         int before = outputs.size();
         return FixedDefaults.during(() -> {
             reference.accept(sent.lane(), sent.input(), sent.signal());
-            reference.runs().forEach(run -> run.cold().checkNoneSwallowed());
+            reference.runs().forEach(run -> {
+                run.cold().checkNoneSwallowed();
+                run.sharedParts().checkNoneChanged();
+            });
             return List.copyOf(outputs.subList(before, outputs.size()));
         });
     }

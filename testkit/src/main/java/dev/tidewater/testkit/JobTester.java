@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
 ///
 /// Whenever output is read, a second run replays the input so far, with its state moved to a new instance of the job
 /// before every input, and each call stopped at its reads of state and made again. If the two runs differ in output or
-/// state, or the job catches such a stop, the read fails with an [AssertionError].
+/// state, or the job catches such a stop, the read fails with an [AssertionError]. So it does if a value in
+/// state had one object in two places, and the job changes one of the two copies that it gets back.
 ///
 /// The job runs in UTC and `Locale.US`, as on workers.
 ///

@@ -37,6 +37,7 @@ final class StageRun {
     private final Consumer<ExchangeRecord> onExchange;
     private final Store store = new Store();
     private final ColdCells cold = new ColdCells();
+    private final SharedParts sharedParts = new SharedParts();
     private final Inheritance inheritance = new Inheritance();
     private final List<Upgrade> upgrades = new ArrayList<>();
     /// Those that have yet to be carried out.
@@ -67,6 +68,10 @@ final class StageRun {
 
     ColdCells cold() {
         return cold;
+    }
+
+    SharedParts sharedParts() {
+        return sharedParts;
     }
 
     void startFrom(EarlierState state) {
@@ -272,6 +277,7 @@ final class StageRun {
                     store,
                     inheritance,
                     cold,
+                    sharedParts.beginCall(),
                     shared,
                     guard,
                     lane,

@@ -35,6 +35,7 @@ final class Step {
     private final Store store;
     private final Inheritance inheritance;
     private final ColdCells cold;
+    private final SharedParts.InCall sharedParts;
     private final TableVersion tables;
     private final Guard guard;
     private final Lane lane;
@@ -58,6 +59,7 @@ final class Step {
             Store store,
             Inheritance inheritance,
             ColdCells cold,
+            SharedParts.InCall sharedParts,
             TableVersion tables,
             Guard guard,
             Lane lane,
@@ -69,6 +71,7 @@ final class Step {
         this.store = store;
         this.inheritance = inheritance;
         this.cold = cold;
+        this.sharedParts = sharedParts;
         this.tables = tables;
         this.guard = guard;
         this.lane = lane;
@@ -191,6 +194,7 @@ final class Step {
                 store.cells().put(cell, value);
             }
         });
+        sharedParts.commit();
         store.timers().addAll(timers);
         counts.forEach((name, amount) -> store.counters().merge(name, amount, Long::sum));
         outputs.forEach(onOutput);
@@ -292,12 +296,18 @@ final class Step {
             }
             Bytes bytes =
                     writes.containsKey(cell) ? writes.get(cell) : store.cells().get(cell);
-            return bytes == null ? null : Codecs.decode(codec, bytes.array());
+            if (bytes == null) {
+                return null;
+            }
+            T value = Codecs.decode(codec, bytes.array());
+            sharedParts.onRead(cell, value);
+            return value;
         }
 
         private <T> void write(Cell cell, Codec<T> codec, T value) {
             int keyLength = keyBytes.array().length + cell.entry().array().length;
             change(cell, new Bytes(encode(codec, value, keyLength)));
+            sharedParts.onPut(cell, codec, value);
         }
     }
 }
