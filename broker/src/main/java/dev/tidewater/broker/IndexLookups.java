@@ -42,6 +42,7 @@ public final class IndexLookups {
         KafkaPatch.install(
                 "LogSegment",
                 FollowerPlaces.PATCH,
+                CutFetches.AT_READING,
                 IndexAppends.OFFSETS,
                 IndexAppends.TIMES,
                 IndexAppends.LAST_TIME,
