@@ -1,5 +1,7 @@
 package dev.tidewater.sim;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -38,7 +40,7 @@ class LostSummariesTest {
 
     @Test
     void theJobKeepsItsVersionsThoughWhatIsLeftHasOnlyTheLast() {
-        try (Scene scene = new Scene(Setup.standard(1, 1).withSummaryInterval(8))) {
+        try (Scene scene = new Scene(Setup.standard(1, 1).withSummaryInterval(24))) {
             SimPartition ledger =
                     scene.world.brokers().partition(scene.world.layout().clusterLedger());
             work(scene, 5);
@@ -57,6 +59,10 @@ class LostSummariesTest {
             scene.cluster.nodes().forEach(Node::kill);
             ledger.trim(offsets.get(summaries) + 1);
             scene.world.brokers().goBack(ledger, offsets.get(summaries + 1));
+            assertThat(ledger.records())
+                    .map(stored -> new String(requireNonNull(stored.payload().value()), UTF_8))
+                    .anyMatch(text -> text.contains("Claim"))
+                    .anyMatch(text -> text.contains("Upgraded"));
             restart(scene);
             scene.acceptLosses();
             restart(scene);
