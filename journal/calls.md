@@ -58,7 +58,7 @@ That service was starved, and went on with requests that had timed out. It had u
 - `experiments/calls/faults` takes a job through a service that refuses and then hangs, an eviction, a kill, an upgrade, a resize, a final savepoint and a restore. Each of 27,811 values had one result, in its key's order. The service gave 25,173 answers for the 25,151 that counted.
 - By hand, an upgrade added a call and another removed it. A savepoint with open calls was restored under another name beside the job, which made 83 calls again after their probes.
 - The seeds of the run with everything from 1,010,000,000 on have a service that never gives an answer twice. Its own book, and not the engine's reference, says which results are right. The first 56 passed, and the second of them finds both planted faults.
-  Of twelve from 1,760,000,000 on, which add slow brokers and surges, eleven passed. In 1760000009 a resize never took over, with a worker 65 s behind. That seed fails in the same way with the service left out, and has not been traced.
+  Of twelve from 1,760,000,000 on, which add slow brokers and surges, eleven passed. In 1760000009 a resize never took over, with a worker 65 s behind. That seed fails in the same way with the service left out. Its log [is too slow for the time that it is given](bugs/seed-1760000009.md).
 - `chaos --job calls` compares the questions with the replies and with the service's own book, since `verify` takes the answers as input. It kept every promise through twelve faults, one at a time, with 37,536 calls. A first run had failed that check's own comparison of ids, which read a map twice while it grew.
   Its table of waits is too low for this job, because output with a new logical time does not show that a backlog of calls has ended.
 

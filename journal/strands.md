@@ -77,4 +77,4 @@ Arrays of primitives in `Cut`, a start-up drill with strands, and no strands for
 | An event waits for its key's timers; it passes no timer that may write to its sink; copies keep their order | None of 200 | |
 | A scan's time does not count on a suspect | None of 150 | |
 
-The rules for savepoints and for rejected inputs that a strand has passed were not tried. Of 32 whole runs with strands, 1008000009 had not caught up when its time ended, after four losses. The first sink that differed only lacked its end, and output was still flowing, on a log that takes three records at a time. Whether strands are to blame is not known.
+The rules for savepoints and for rejected inputs that a strand has passed were not tried. Of 32 whole runs with strands, 1008000009 had not caught up when its time ended, after four losses. The first sink that differed only lacked its end, and output was still flowing, on a log that takes three records at a time. It [ends rightly with more time](bugs/seed-1760000009.md).

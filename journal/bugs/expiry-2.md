@@ -8,3 +8,5 @@
 - **Not chosen.** An empty cell that keeps its timer helps only the same entry of a map. Timers that start early and back off would bound all cases, but make a value that is never removed fire several.
 - **What is left.** A key that never comes back keeps its timers until they are due, and so does a cancelled timeout whose tag is not used again. That needs the agenda to delete timers, also in its pages.
 - **Test.** `GrowingCostsTest`, whose case for what is left is expected to fail.
+- **Weighed again.** Timers that back off eightfold from a minute would fire seven times for a value that lives for 30 days, each time with two reads that are likely cold. A job that puts each value once and removes none would pay that for every event.
+  Deleting only from the heap misses just these timers, since an agenda moves its latest entries to pages first. What is left never exceeds what the job would hold if it removed nothing.

@@ -13,3 +13,5 @@
 - **What it leaves.** Beyond 32 MiB of waiting changes, the rest waits in the topic as before. So do the changes that `set-time-back` finds waiting, until they have been read again.
 - **Test.** `TwoDelaysTest`. Its case `andOneBehindMany` has 36 MiB of waiting changes, and is expected to fail.
 - **Weighed again in 0.7.0.** Waiting for `accept-gap` cannot bring the value back, and the load that follows consent would make all waiting changes count early. So the job still goes on, as it does for a value that is compacted during a stop.
+- **Refused in 0.7.0.** A job may not raise that lag, but its operator can. So a new job is refused unless each longer table's topic is uncompacted, or has a lag of its delay. A restore is refused only if it changes the tables or their delays, so that no backup is kept from opening.
+  On Tidewater's own brokers, a topic that is made for such a table gets the lag. This also refuses jobs that would never have 32 MiB waiting, for the price of one setting. It leaves older jobs, and a lag that is lowered later. `JobRestoreTest` has the cases.

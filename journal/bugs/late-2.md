@@ -9,3 +9,12 @@
 - **Fix.** `FollowerPlaces` has `LogSegment.read` give the lesser of the batch's offset and the asked one, so no follower counts as further than it asked. It replaces one instruction. By its source, a stock Kafka has the same fault.
 - **Without a patch.** We found no way. If the leader keeps its place, the patrol stops it and sets the only copy of those records aside.
 - **Tests.** `FollowerPlacesTest`, and `bad-batch`, which passed in its one run since.
+
+## A fetch that is cut off
+
+- **Found by** an outside test of that fix.
+- **How it showed.** A bit raised the last batch's offset from 6 to 7, and the next batch was too large for the same fetch. The followers saw no overlap, and logged the old record again as 7. The leader confirmed the real 7, which was lost with its disk.
+- **Fix.** `CutFetches` has a follower compare its last whole batch with the offset of the one that is cut off. A batch that is itself too large for a fetch is sent with the 8 bytes of that offset.
+- **Not chosen.** A follower could refuse every gap in a log that is not compacted. It could then never copy a topic that once was.
+- **What it leaves,** by reading. The fetch can still end within 8 bytes behind the bad batch, or that batch can be the leader's last and new to the follower.
+- **Tests.** `CutFetchesTest`, and the scene `next-large` of `bad-offset`, which passed in its one run since.

@@ -13,3 +13,10 @@ State is stored as a value, so they come back as two, and the manual of every re
 - **Keeping the sharing** changes the results of a job that stores `previous = current` and goes on to change `current` at its next event, as the manual allows. Equal values would also get different bytes, and each write would pay for a table of identities.
 
 `SharedFieldsTest` pins the case as a known bug.
+
+## What `JobTester` refuses
+
+The sharing matters only once the job changes one of the two copies in place. `SharedParts` notes the places that held one object at a `put`, carries that through later reads and puts, and fails the test at such a change.
+Failing at the `put` itself would refuse every `new Session(event, event)`. A job that relies on the copying is right on a cluster, and its test now asks for an explicit copy.
+
+It sees values that `Codecs.json` stores for a function, and no total, no value with a time to live and none between stages, since those are bytes by the time that the tester gets them. A cluster refuses nothing, as that would cost each write a table of identities. `SharedPartsTest` has the cases.

@@ -6,5 +6,7 @@
   The leader trims to 2,048 records before a summary, so the loss has to take at least the last summary's records and leave the log's start as it was. A disk that is put back brings its own earlier start.
 - **Fix, for a lane's ledger.** A coordinator reads what is left of it, but writes no summary of that and never lets the lane go. The acceptance takes the lane's page of the logbook, and its record replaces the state. A summary follows at once, for the workers.
   If the logbook shows no loss, the leader still fails, since it would act on a wrong state.
-- **What stays open.** The same loss in the cluster's ledger, where the leader is elected.
-- **Test.** `LostSummariesTest`. Its case for the cluster's ledger is expected to fail.
+- **Fix, for the cluster's ledger.** Coordinators elect a leader on what is left, and it lets no lane go. That is then an ordinary loss of this ledger, of which the acceptance restores the versions from the store. A summary follows the acceptance's record.
+  Versions that are left without their predecessors are forgotten first. Otherwise a job with versions 2 and 3 came out with version 3 twice.
+- **Not chosen.** The first coordinator could append a summary of nothing. A ledger that somebody has merely trimmed would then lose its versions in silence.
+- **Test.** `LostSummariesTest`. Neither fix has run on real brokers.
