@@ -91,6 +91,7 @@ final class Check {
         live(run.live, output);
         tenures(run.owners);
         sequences(output);
+        generations(output, firstBins);
         output.forEach(row -> sentInItsTenure(row, Position.of(row)));
         moves(run.moves, _ -> false);
         if (run.moves.stream().anyMatch(step -> number(step, "plan") == 1)) releases(run.moves, run.handovers, _ -> 0, _ -> false);
@@ -203,7 +204,18 @@ final class Check {
         });
     }
 
-    /// Each bin numbers its output without a gap or a repeat, and no owner sends after a later one.
+    /// No owner of a bin sends after a later one, whichever strands their records have.
+    void generations(List<Row> output, long bins) {
+        var latest = new HashMap<Channel, Long>();
+        for (Row row : output) {
+            var at = Position.of(row);
+            if (latest.merge(new Channel(row.log(), binOf(at, bins)), at.generation, Math::max) > at.generation) {
+                fail(Claim.ONE_OWNER, "a former owner of its bin sent " + at + ": " + row);
+            }
+        }
+    }
+
+    /// Each strand numbers its output without a gap or a repeat, and no owner sends after a later one.
     void sequences(List<Row> output) {
         var latest = new HashMap<Channel, Position>();
         for (Row row : output) {
@@ -261,7 +273,11 @@ final class Check {
 
     /// A header of the first stage names a strand: its bin's number plus the strand's times the stage's bins.
     Bin binOf(Position at) {
-        return at.bin.stage == 0 ? new Bin(0, at.bin.bin % firstBins) : at.bin;
+        return binOf(at, firstBins);
+    }
+
+    private static Bin binOf(Position at, long bins) {
+        return at.bin.stage == 0 ? new Bin(0, at.bin.bin % bins) : at.bin;
     }
 
     /// Where a tenure lists the ordinals of an output's strand. Those of each sink's further strands come last.

@@ -85,6 +85,9 @@ final class Verdict {
         losses();
         var output = run.log.stream().filter(row -> !row.topic().equals(Row.INPUT)).toList();
         var layouts = byLayout(withoutUndone(output));
+        for (int layout = 0; layout < layouts.size(); layout++) {
+            check.generations(layouts.get(layout), Check.number(layout == 0 ? run.job : run.layouts.get(layout - 1), "bins"));
+        }
         for (var former : layouts.subList(0, run.layouts.size())) {
             check.sequences(former);
             check.homes.clear();

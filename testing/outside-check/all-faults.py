@@ -362,7 +362,7 @@ class Run:
         cluster.start(*COORDINATORS, *WORKERS)
         if not wait_for(self.settled, PATIENCE):
             raise RuntimeError("the job did not start")
-        self.note("job", {"partitioning": self.partitioning, "retentionSeconds": args.retention})
+        self.note("job", {"partitioning": self.partitioning, "bins": self.bins, "retentionSeconds": args.retention})
         for file in "damage", "clocks", "layouts", "undone", "savepoints":
             self.note(file)
         self.note("answered", 0)

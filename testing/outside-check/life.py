@@ -96,7 +96,7 @@ def note_layout(run, from_ms):
     """The names of its topics end in a higher number than any before."""
     ledgers = (path.name for name in BROKERS for path in (run.cluster.folder / name / "data").glob("fleet.ledger.*-0"))
     run.suffix = f".{max(int(re.split('[.-]', name)[2]) for name in ledgers)}"
-    run.layouts.append({"fromMs": from_ms, "lanes": run.lanes, "suffix": run.suffix})
+    run.layouts.append({"fromMs": from_ms, "lanes": run.lanes, "bins": run.bins, "suffix": run.suffix})
     run.note("layouts", run.layouts[-1])
 
 
