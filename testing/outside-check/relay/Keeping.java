@@ -67,6 +67,10 @@ public final class Keeping implements Job {
     @Override
     public void define(Flow flow, Params params) {
         new Relay().define(flow, params);
+        bridge(flow);
+    }
+
+    static void bridge(Flow flow) {
         var events = flow.bridge("events", Relay.TEXT, Relay.TEXT, BridgeTime.arrival());
         flow.startAtGroup("events", "former");
         events.process("keep", new Keep()).sink("kept", value -> value, Relay.TEXT).adopt();

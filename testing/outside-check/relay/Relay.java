@@ -13,7 +13,7 @@ public final class Relay implements Job {
         return Long.parseLong(value.split(" ")[0]);
     }
 
-    private record Count(int stage) implements KeyedFunction<String, String, String> {
+    record Count(int stage) implements KeyedFunction<String, String, String> {
         private static final ValueState<Long> EVENTS = new ValueState<>("events", Codecs.longs());
 
         @Override

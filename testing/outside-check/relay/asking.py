@@ -35,6 +35,7 @@ class Asking(Run):
         super().__init__(folder)
         self.done = {"erasures": [], "savepoints": [], "attempts": Service.attempts, "askingMs": 0}
         self.lanes, self.unerased, self.hedges = 4, [f"k{n}" for n in self.rng.sample(range(300), 300)], {}
+        self.stores, self.savepoints = folder, []
         model.SINKS += [] if args.old else ["asked"]
         http.server.ThreadingHTTPServer.request_queue_size = 1000
         threading.Thread(target=http.server.ThreadingHTTPServer(("127.0.0.1", 7099), Service).serve_forever, daemon=True).start()
@@ -61,10 +62,10 @@ class Asking(Run):
                 self.hedges[topic] = max(self.hedges.get(topic, 0), records.count(b'"type":"Hedged"'))
         say("  hedges so far:", self.hedges)
 
-    def erase(self):
+    def erase(self, *more):
         """A command that fails may have erased all the same, so the list of erasures decides."""
         keys, self.unerased = self.unerased[:12], self.unerased[12:]
-        self.give("erase", *keys)
+        self.give("erase", *keys, *more)
         return [[key for key in keys if home(key, self.lanes) == lane] for lane in range(self.lanes)]
 
     def note_erasure(self, lanes):
@@ -79,20 +80,22 @@ class Asking(Run):
         self.insist("upgrade", "--param", f"release={time.time_ns()}", "--wait")
 
     def savepoint(self, *more):
-        place = self.folder / f"savepoint-{time.time_ns()}"
+        place = self.stores / f"savepoint-{time.time_ns()}"
         self.insist("savepoint", "--to", place, *more)
         runs = wait_for(lambda: self.cluster.api("savepoints"), PATIENCE)["runs"]
-        dump = subprocess.run([args.release / "bin/tidewater", "savepoint", "dump", place, "--operator", "count-0"], stdout=subprocess.PIPE, check=True)
-        counts = {item["key"]: int(item["value"]) for item in map(json.loads, dump.stdout.splitlines()) if item["kind"] == "value"}
-        self.done["savepoints"].append((next(run["timeMs"] for run in runs if place.name in run["url"] and run["state"] == "WHOLE"), counts))
+        self.savepoints.append((next(run["timeMs"] for run in runs if place.name in run["url"] and run["state"] == "WHOLE"), place))
         return place
+
+    def saved_counts(self, place):
+        dump = subprocess.run([args.release / "bin/tidewater", "savepoint", "dump", place, "--operator", "count-0"], stdout=subprocess.PIPE, check=True)
+        return {item["key"]: int(item["value"]) for item in map(json.loads, dump.stdout.splitlines()) if item["kind"] == "value"}
 
     def restore(self):
         self.final = self.savepoint("--final")
 
     def start_from_final(self):
         self.kill(*COORDINATORS, *WORKERS)
-        self.cluster.configure({"store": f"store-{time.time_ns()}", "lanes": self.lanes, "bins": self.cluster.settings["bins"] + 8})
+        self.cluster.configure({"store": self.stores / f"store-{time.time_ns()}", "lanes": self.lanes, "bins": self.cluster.settings["bins"] + 8})
         self.insist("create", "--from", self.final)
         self.start(*COORDINATORS, *WORKERS)
 
@@ -181,6 +184,7 @@ class Asking(Run):
             self.settle()
 
     def judge(self, log, tenures):
+        self.done["savepoints"] = [(time_ms, self.saved_counts(place)) for time_ms, place in self.savepoints]
         (self.folder / "done.json").write_text(json.dumps(self.done | {"live": self.live, "confirmed": self.confirmed}))
         say(len(self.done["erasures"]), "erasures,", len(self.done["savepoints"]), "savepoints,", len(Service.attempts), "attempts,", sum(self.hedges.values()), "hedges")
         return asking_model.faults(log, self.live, self.confirmed, tenures, self.done)

@@ -22,6 +22,7 @@ class Keeping(Run):
 
     def __init__(self, folder):
         super().__init__(folder)
+        self.erased_events = {}
         # At the usual rate, so little state is copied and never waited for.
         self.cluster.configure({"worker-copy-rate": "8m"})
 
@@ -77,10 +78,7 @@ class Keeping(Run):
     def change_disk(self, name, how):
         say(f"  {name} returns with its disk {how}")
         disk = self.cluster.folder / name
-        if how in ("empty", "old"):
-            shutil.rmtree(disk, ignore_errors=True)
-        if how == "old":
-            subprocess.run(["cp", "-a", self.folder / f"old-{name}", disk], check=True)
+        self.replace_disk(name, how)
         for file in disk.rglob("*.runs") if how in ("damaged", "cut short") else []:
             data = bytearray(file.read_bytes())
             for _ in range(3 * bool(data)):
@@ -115,14 +113,11 @@ class Keeping(Run):
 
     def strike(self):
         kinds = itertools.cycle(self.rng.sample(["killed", "paused", "slow", "cut from Kafka", "cut from the owner", "alone hears from the owner"], 6))
-        self.bins = collections.Counter(tenure["stage"] for tenure in self.cluster.api("owners?history=true", timeout=60) if tenure["toMs"] is None)
         say("the autopilot:", self.cluster.command("autopilot", "on").stdout.strip())
         for number in range(args.rounds):
             say("round", number)
-            for name in WORKERS if number % 3 == 0 else []:
-                with self.paused(name):
-                    shutil.rmtree(self.folder / f"old-{name}", ignore_errors=True)
-                    subprocess.run(["cp", "-a", self.cluster.folder / name, self.folder / f"old-{name}"])
+            if number % 3 == 0:
+                self.copy_disks(*WORKERS)
             if number == args.rounds // 2:
                 self.admin.create_partitions([NewPartitions("kept", 9)])["kept"].result()
             if number % 6 == 2:
@@ -141,7 +136,7 @@ class Keeping(Run):
             (self.folder / "keeping.json").write_text(json.dumps(log))
             # A key that has moved to an added partition has its later records there.
             kept = sorted(ours["kept"], key=lambda row: (row.partition != home(row.key, 7), row.offset))
-            found = keeping_model.faults(ours["events"], kept, ours["piles"])
+            found = keeping_model.faults(ours["events"], kept, ours["piles"], self.erased_events)
             found += [f"{row} is in the wrong partition" for row in kept if row.partition not in (home(row.key, 7), home(row.key, 9))]
             found += [f"{name} has other former records" for name, count in PARTITIONS.items() if len(log[name]) - len(ours[name]) != HISTORY * count]
             found += [f"event {value} is lost" for value in set(self.bridged) - {row.value for row in ours["events"]}]
@@ -156,4 +151,5 @@ class Keeping(Run):
         return check()
 
 
-main(Keeping)
+if __name__ == "__main__":
+    main(Keeping)

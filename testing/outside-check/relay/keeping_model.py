@@ -34,17 +34,34 @@ def answers(events):
         yield show(n, time_ms)
 
 
-def faults(events, kept, piles):
-    """`events` are those from the former group's offsets on."""
+def outputs(timed, erased_ms=0):
+    """One key's answers and windows. An erasure ends its timers and its open window, and it then starts anew."""
+    before, after = [each for each in timed if each[1] < erased_ms], [each for each in timed if each[1] >= erased_ms]
+    starts = collections.defaultdict(list)
+    for n, time_ms in [each for each in before if each[1] // 3000 * 3000 + 3000 < erased_ms] + after:
+        starts[time_ms // 3000 * 3000].append(n)
+    return ([answer for answer in answers(before) if int(answer.split()[1]) < erased_ms] + list(answers(after)),
+            [" ".join(map(str, [start, *numbers])) for start, numbers in starts.items()])
+
+
+def erasure_time(timed, agreed_ms, sent):
+    """A lane that hears late erases late. This is the first time within two minutes that explains what was sent."""
+    later = {time_ms + 1 for _, time_ms in timed} | set(range(agreed_ms // 1000 * 1000 + 1, agreed_ms + 120_000, 1000))
+    tried = sorted(ms for ms in later | {agreed_ms} if agreed_ms <= ms < agreed_ms + 120_000)
+    return next((ms for ms in tried if outputs(timed, ms) == sent), agreed_ms)
+
+
+def faults(events, kept, piles, erased={}):
+    """`events` are those from the former group's offsets on. `erased` has the agreed time for some keys."""
     times = {number(row.value): int(row.value.split()[1]) for row in kept if not row.value.startswith("timer")}
     found = [f"kept: {row.value} has no answer" for row in events if number(row.value) not in times][:5]
-    wanted, windows = {}, {}
+    wanted, windows, sinks = {}, {}, [by_key(kept), by_key(piles)]
     for key, rows in by_key(events).items():
         timed = [(n, times[n]) for row in rows if (n := number(row.value)) in times]
         if timed != sorted(timed, key=lambda each: each[1]):
             found.append(f"the time of {key} goes back")
-        wanted[key], starts = list(answers(timed)), collections.defaultdict(list)
-        for n, time_ms in timed:
-            starts[time_ms // 3000 * 3000].append(n)
-        windows[key] = [" ".join(map(str, [start, *numbers])) for start, numbers in starts.items()]
+        erased_ms = key in erased and erasure_time(timed, erased[key], tuple([row.value for row in sink[key]] for sink in sinks))
+        if erased_ms > erased.get(key, 0):
+            print(f"{key} was erased at least {erased_ms - erased[key]} ms after {erased[key]}")
+        wanted[key], windows[key] = outputs(timed, erased_ms)
     return [*found, *compare("kept", wanted, kept), *compare("piles", windows, piles)]

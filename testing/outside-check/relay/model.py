@@ -92,6 +92,17 @@ def position(header):
     return stage, bin, generation, ordinal, next(varints(bytes(data)[4:]), 0)
 
 
+def generations(log, layouts):
+    """No owner of a bin sends after a later one, whichever strands their records have. `layouts` has each incarnation's bins by stage."""
+    latest = {}
+    for row in (row for sink in SINKS for row in log[sink]):
+        stage, strand, generation, _, incarnation = position(bytes.fromhex(row.header))
+        bin = row.topic, row.partition, incarnation, stage, strand % layouts.get(incarnation, {}).get(stage, strand + 1)
+        if generation < latest.get(bin, 0):
+            yield f"{row.topic}: bin {bin[3:]} has generation {generation} after {latest[bin]}"
+        latest[bin] = max(generation, latest.get(bin, 0))
+
+
 def ownership(log, tenures):
     """A bin numbers its records in a sink with no gap, no owner sends after a later one, and its tenures tile time."""
     for sink in SINKS:

@@ -80,7 +80,7 @@ class Run:
         self.cluster = Cluster(args.old or args.release, folder / "cluster", {})
         del self.cluster.settings["param.window"]
         self.cluster.configure(settings | dict(each.split("=", 1) for each in args.set))
-        self.live, self.confirmed = collections.defaultdict(list), []
+        self.live, self.confirmed, self.layouts = collections.defaultdict(list), [], {}
         self.input_over, self.over = threading.Event(), threading.Event()
 
     def start(self, *names):
@@ -132,6 +132,8 @@ class Run:
         if not wait_for(well, PATIENCE):
             raise TimeoutError(f"not well two minutes after the repair: {self.cluster.command('status').stdout}")
         say(f"  well after {time.time() - since_ms / 1000:.0f} s")
+        self.bins = collections.Counter(tenure["stage"] for tenure in wait_for(lambda: self.cluster.api("owners", timeout=20), PATIENCE))
+        self.layouts[model.position(bytes.fromhex(self.live["first"][-1].header))[-1]] = self.bins
 
     @contextlib.contextmanager
     def paused(self, *names):
@@ -139,13 +141,23 @@ class Run:
         yield
         self.cluster.signal(SIGCONT, *names)
 
+    def copy_disks(self, *names):
+        for name in names:
+            with self.paused(name):
+                shutil.rmtree(self.folder / f"old-{name}", ignore_errors=True)
+                subprocess.run(["cp", "-a", self.cluster.folder / name, self.folder / f"old-{name}"])
+
+    def replace_disk(self, name, how):
+        if how in ("empty", "old"):
+            shutil.rmtree(self.cluster.folder / name, ignore_errors=True)
+        if how == "old":
+            subprocess.run(["cp", "-aT", self.folder / f"old-{name}", self.cluster.folder / name], check=True)
+            subprocess.run(["sync", "-f", self.cluster.folder / name], check=True)
+
     @contextlib.contextmanager
     def down(self, name, disk="kept"):
         self.kill(name)
-        if disk != "kept":
-            shutil.rmtree(self.cluster.folder / name, ignore_errors=True)
-        if disk == "old":
-            subprocess.run(["cp", "-a", self.folder / f"old-{name}", self.cluster.folder / name], check=True)
+        self.replace_disk(name, disk)
         yield
         self.start(name)
 
@@ -223,10 +235,8 @@ class Run:
         order = self.rng.sample(NODES, len(NODES)) if args.old else []
         for number in range(args.rounds):
             say("round", number)
-            for name in WORKERS if number % 4 == 0 else []:
-                with self.paused(name):
-                    shutil.rmtree(self.folder / f"old-{name}", ignore_errors=True)
-                    subprocess.run(["cp", "-a", self.cluster.folder / name, self.folder / f"old-{name}"])
+            if number % 4 == 0:
+                self.copy_disks(*WORKERS)
             while order:
                 self.replace(name := order.pop())
                 if name not in BROKERS:
@@ -281,11 +291,11 @@ class Run:
         say("status lists", (cluster.api("status") or {}).get("problems"))
         if cluster.api("losses"):
             self.problems.append("a loss is reported")
-        (self.folder / "record.json").write_text(json.dumps({"log": log, "tenures": tenures, "ledgers": records}))
+        (self.folder / "record.json").write_text(json.dumps({"log": log, "tenures": tenures, "ledgers": records, "layouts": self.layouts}))
         self.problems += self.further_faults()
         self.kill(*NODES)
         say("records:", {topic: len(rows) for topic, rows in log.items()})
-        return self.problems + self.judge(log, tenures)
+        return [*self.problems, *self.judge(log, tenures), *model.generations(log, self.layouts)]
 
     def judge(self, log, tenures):
         return model.faults(log, self.live, self.confirmed, tenures, lambda row: args.partitioning == "java" and row.key.endswith("7"))
