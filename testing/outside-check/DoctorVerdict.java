@@ -39,6 +39,7 @@ class DoctorVerdict {
         expect(Check.Claim.TRUE_TIMES, "output from a minute in the future", run -> run.live().replaceAll(r -> new Row(
                 r.topic(), r.partition(), r.offset(), r.timestampMs(), r.seenUs() - 60_000_000, r.key(), r.value(), r.header(), r.control())));
         expect(Check.Claim.ONE_OWNER, "an output of another generation", run -> last(run, Row.ALERTS).header()[3] ^= 64);
+        expect(Check.Claim.ONE_OWNER, "a former owner that sends after its successor, in another strand", this::sendLate);
         expect(Check.Claim.ONE_OWNER, "overlapping tenures", run -> {
             var tenure = Doctor.find(run.owners(), "ending", "RELEASED");
             tenure.put("toMs", tenure.get("toMs").asLong() + 1);
@@ -99,6 +100,21 @@ class DoctorVerdict {
             expect(Check.Claim.LOSSES_TOLD, "an undone layout whose output stands", run -> run.counts().stream()
                     .filter(count -> Check.number(count, "incarnation") != run.lastIncarnation())
                     .forEach(count -> ((ObjectNode) count).put("count", 1)));
+        }
+    }
+
+    /// Puts a tenure's last score behind the next one of its bin, if that is of a later tenure and another strand.
+    void sendLate(Verdict.Record run) {
+        var next = new HashMap<Check.Bin, Row>();
+        for (Row row : run.log().reversed()) {
+            if (!row.topic().equals(Row.SCORES)) continue;
+            var at = Check.Position.of(row);
+            if (next.put(clean.check.binOf(at), row) instanceof Row later && Check.Position.of(later).generation() > at.generation()
+                    && !Check.Position.of(later).bin().equals(at.bin())) {
+                run.log().remove(row);
+                run.log().add(run.log().indexOf(later) + 1, row);
+                return;
+            }
         }
     }
 
@@ -195,14 +211,14 @@ class DoctorVerdict {
     /// An output of a tenure that going back cut short. No lost ledger explains that tenure away, and no fence the output.
     Check.Position beforeGoingBack(Verdict.Record run) {
         return run.log().reversed().stream().filter(row -> row.topic().equals(Row.SCORES)).map(Check.Position::of)
-                .filter(at -> clean.cutShort(at) && !clean.grantLost(at) && clean.check.tenures.get(at.bin())
+                .filter(at -> clean.cutShort(at) && !clean.grantLost(at) && clean.check.tenures.get(clean.check.binOf(at))
                         .headMap(at.generation()).values().stream().allMatch(earlier -> Check.number(earlier, "toMs") < at.timeMs()))
                 .findFirst().orElseThrow();
     }
 
-    static ObjectNode tenure(Verdict.Record run, Check.Position at) {
+    ObjectNode tenure(Verdict.Record run, Check.Position at) {
         return (ObjectNode) run.owners().stream()
-                .filter(tenure -> Check.Bin.of(tenure).equals(at.bin()) && Check.number(tenure, "generation") == at.generation())
+                .filter(tenure -> Check.Bin.of(tenure).equals(clean.check.binOf(at)) && Check.number(tenure, "generation") == at.generation())
                 .findFirst().orElseThrow();
     }
 
