@@ -9,3 +9,7 @@ Every run on separate machines has used `replicated` with a declared partitioner
 3. Do five workers on two machines work, as the run of 1,000 needs?
 
 A tenth of the size can answer all three, before the release's run is paid for.
+
+## A further question
+
+With 100 workers, that run's leader fell behind its links, and the two coordinators deposed each other ten times. Do slower reports end that, on machines that are as short of time? One machine has no tunnels, and its coordinators would compete with all workers.
