@@ -1,5 +1,5 @@
 import dev.tidewater.api.*;
-import dev.tidewater.api.graph.*;
+import dev.tidewater.internal.graph.*;
 import dev.tidewater.fleet.FleetJob;
 import dev.tidewater.fleet.proto.Telemetry;
 import java.lang.management.ManagementFactory;

@@ -1,7 +1,7 @@
 package dev.tidewater.core.worker.combine;
 
 import dev.tidewater.api.*;
-import dev.tidewater.api.graph.Combination;
+import dev.tidewater.internal.graph.Combination;
 import dev.tidewater.core.bin.*;
 import dev.tidewater.core.log.*;
 import dev.tidewater.core.model.*;

@@ -1,7 +1,7 @@
 import com.google.protobuf.Int64Value;
 import com.sun.management.ThreadMXBean;
 import dev.tidewater.api.*;
-import dev.tidewater.api.registry.*;
+import dev.tidewater.internal.registry.*;
 import dev.tidewater.core.schema.*;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;

@@ -1,7 +1,7 @@
 package dev.tidewater.node.schema;
 
 import dev.tidewater.api.*;
-import dev.tidewater.api.registry.*;
+import dev.tidewater.internal.registry.*;
 import dev.tidewater.fleet.proto.Anomaly;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.testkit.workload.*;

@@ -1,7 +1,7 @@
 package dev.tidewater.api;
 
-import dev.tidewater.api.graph.ProvenMerge;
-import dev.tidewater.api.graph.Rules;
+import dev.tidewater.internal.graph.ProvenMerge;
+import dev.tidewater.internal.graph.Rules;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiFunction;

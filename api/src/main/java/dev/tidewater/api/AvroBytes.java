@@ -1,6 +1,6 @@
 package dev.tidewater.api;
 
-import dev.tidewater.api.graph.Varints;
+import dev.tidewater.internal.graph.Varints;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashSet;

@@ -3,7 +3,7 @@ package dev.tidewater.api;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.tidewater.api.graph.Rules;
+import dev.tidewater.internal.graph.Rules;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashSet;

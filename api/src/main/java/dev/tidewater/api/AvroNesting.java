@@ -1,7 +1,7 @@
 package dev.tidewater.api;
 
-import dev.tidewater.api.guard.Guard;
-import dev.tidewater.api.guard.Limits;
+import dev.tidewater.internal.guard.Guard;
+import dev.tidewater.internal.guard.Limits;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.tidewater.api;
 
-import dev.tidewater.api.graph.Rules;
+import dev.tidewater.internal.graph.Rules;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;

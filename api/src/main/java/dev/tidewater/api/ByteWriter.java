@@ -1,6 +1,6 @@
 package dev.tidewater.api;
 
-import dev.tidewater.api.graph.Varints;
+import dev.tidewater.internal.graph.Varints;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

@@ -2,16 +2,16 @@ package dev.tidewater.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tidewater.api.graph.CallLimits;
-import dev.tidewater.api.graph.CallMessage;
-import dev.tidewater.api.graph.CallMessage.Echo;
-import dev.tidewater.api.graph.CallMessage.Ending;
-import dev.tidewater.api.graph.CallMessage.Probe;
-import dev.tidewater.api.graph.CallMessage.Request;
-import dev.tidewater.api.graph.CallMessage.Ticket;
-import dev.tidewater.api.graph.CallNames;
-import dev.tidewater.api.graph.Callee;
-import dev.tidewater.api.graph.Settled;
+import dev.tidewater.internal.graph.CallLimits;
+import dev.tidewater.internal.graph.CallMessage;
+import dev.tidewater.internal.graph.CallMessage.Echo;
+import dev.tidewater.internal.graph.CallMessage.Ending;
+import dev.tidewater.internal.graph.CallMessage.Probe;
+import dev.tidewater.internal.graph.CallMessage.Request;
+import dev.tidewater.internal.graph.CallMessage.Ticket;
+import dev.tidewater.internal.graph.CallNames;
+import dev.tidewater.internal.graph.Callee;
+import dev.tidewater.internal.graph.Settled;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -1,9 +1,9 @@
 package dev.tidewater.api;
 
-import dev.tidewater.api.graph.CallMessage;
-import dev.tidewater.api.graph.CallNames;
-import dev.tidewater.api.graph.Rules;
-import dev.tidewater.api.registry.Schemas;
+import dev.tidewater.internal.graph.CallMessage;
+import dev.tidewater.internal.graph.CallNames;
+import dev.tidewater.internal.graph.Rules;
+import dev.tidewater.internal.registry.Schemas;
 
 /// Builds a [call][KeyedStream#call] from a source, a stage, a keyed function and a sink.
 ///

@@ -1,10 +1,10 @@
 package dev.tidewater.api;
 
-import dev.tidewater.api.graph.CallMessage.Ending;
-import dev.tidewater.api.graph.CallMessage.Request;
-import dev.tidewater.api.graph.Callee;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.JobEnvironment;
+import dev.tidewater.internal.graph.CallMessage.Ending;
+import dev.tidewater.internal.graph.CallMessage.Request;
+import dev.tidewater.internal.graph.Callee;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.JobEnvironment;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;

@@ -1,10 +1,10 @@
 package dev.tidewater.api;
 
 import dev.tidewater.api.ExpiringCells.Cell;
-import dev.tidewater.api.graph.ExpiringStates;
-import dev.tidewater.api.graph.Leap;
-import dev.tidewater.api.graph.OwnTimers;
-import dev.tidewater.api.graph.Rules;
+import dev.tidewater.internal.graph.ExpiringStates;
+import dev.tidewater.internal.graph.Leap;
+import dev.tidewater.internal.graph.OwnTimers;
+import dev.tidewater.internal.graph.Rules;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -1,9 +1,9 @@
 package dev.tidewater.api;
 
-import dev.tidewater.api.graph.KeepsUnknownFields;
-import dev.tidewater.api.registry.SchemaText;
-import dev.tidewater.api.registry.Schemas;
-import dev.tidewater.api.registry.SinkSchema;
+import dev.tidewater.internal.graph.KeepsUnknownFields;
+import dev.tidewater.internal.registry.SchemaText;
+import dev.tidewater.internal.registry.Schemas;
+import dev.tidewater.internal.registry.SinkSchema;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

@@ -1,11 +1,11 @@
 package dev.tidewater.api;
 
-import dev.tidewater.api.graph.Adoption;
-import dev.tidewater.api.graph.CallNames;
-import dev.tidewater.api.graph.CodecFlaws;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.Node;
-import dev.tidewater.api.registry.Schemas;
+import dev.tidewater.internal.graph.Adoption;
+import dev.tidewater.internal.graph.CallNames;
+import dev.tidewater.internal.graph.CodecFlaws;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.Node;
+import dev.tidewater.internal.registry.Schemas;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

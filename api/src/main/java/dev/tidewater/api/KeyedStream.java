@@ -3,10 +3,10 @@ package dev.tidewater.api;
 import static dev.tidewater.api.Erasure.erase;
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.CausedBy;
-import dev.tidewater.api.graph.Envelope;
-import dev.tidewater.api.graph.Node;
-import dev.tidewater.api.graph.Rules;
+import dev.tidewater.internal.graph.CausedBy;
+import dev.tidewater.internal.graph.Envelope;
+import dev.tidewater.internal.graph.Node;
+import dev.tidewater.internal.graph.Rules;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.tidewater.api;
 
-import dev.tidewater.api.graph.ChangePlace;
-import dev.tidewater.api.graph.Envelope;
-import dev.tidewater.api.graph.RejectedChange;
-import dev.tidewater.api.graph.Rules;
+import dev.tidewater.internal.graph.ChangePlace;
+import dev.tidewater.internal.graph.Envelope;
+import dev.tidewater.internal.graph.RejectedChange;
+import dev.tidewater.internal.graph.Rules;
 import org.jspecify.annotations.Nullable;
 
 /// The latest value of each key of a topic of any size, from [Flow#keyedTable]. Its rows are state of each stage that

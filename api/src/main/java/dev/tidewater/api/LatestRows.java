@@ -1,8 +1,8 @@
 package dev.tidewater.api;
 
-import dev.tidewater.api.graph.ChangePlace;
-import dev.tidewater.api.graph.OwnTimers;
-import dev.tidewater.api.table.Rivals;
+import dev.tidewater.internal.graph.ChangePlace;
+import dev.tidewater.internal.graph.OwnTimers;
+import dev.tidewater.internal.table.Rivals;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Predicate;

@@ -2,8 +2,8 @@ package dev.tidewater.api;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.tidewater.api.graph.ProvenMerge;
-import dev.tidewater.api.graph.Rules;
+import dev.tidewater.internal.graph.ProvenMerge;
+import dev.tidewater.internal.graph.Rules;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;

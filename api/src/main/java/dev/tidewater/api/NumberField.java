@@ -5,7 +5,7 @@ import static java.lang.invoke.MethodType.methodType;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.WireFormat;
-import dev.tidewater.api.graph.Varints;
+import dev.tidewater.internal.graph.Varints;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Method;

@@ -2,7 +2,7 @@ package dev.tidewater.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tidewater.api.graph.CallMessage.Ending;
+import dev.tidewater.internal.graph.CallMessage.Ending;
 import java.nio.ByteBuffer;
 import java.util.UUID;
 

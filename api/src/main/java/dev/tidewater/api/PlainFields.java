@@ -1,7 +1,7 @@
 package dev.tidewater.api;
 
 import com.google.protobuf.WireFormat;
-import dev.tidewater.api.graph.Varints;
+import dev.tidewater.internal.graph.Varints;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

@@ -5,8 +5,8 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
-import dev.tidewater.api.graph.KeepsUnknownFields;
-import dev.tidewater.api.graph.Rules;
+import dev.tidewater.internal.graph.KeepsUnknownFields;
+import dev.tidewater.internal.graph.Rules;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 

@@ -1,6 +1,6 @@
 package dev.tidewater.api;
 
-import dev.tidewater.api.graph.Rules;
+import dev.tidewater.internal.graph.Rules;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;

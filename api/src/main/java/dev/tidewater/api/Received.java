@@ -2,7 +2,7 @@ package dev.tidewater.api;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.Envelope;
+import dev.tidewater.internal.graph.Envelope;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Objects;

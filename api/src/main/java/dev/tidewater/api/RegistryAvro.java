@@ -1,6 +1,6 @@
 package dev.tidewater.api;
 
-import dev.tidewater.api.registry.SchemaText;
+import dev.tidewater.internal.registry.SchemaText;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;

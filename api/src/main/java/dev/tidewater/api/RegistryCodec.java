@@ -1,7 +1,7 @@
 package dev.tidewater.api;
 
-import dev.tidewater.api.registry.Schemas;
-import dev.tidewater.api.registry.SinkSchema;
+import dev.tidewater.internal.registry.Schemas;
+import dev.tidewater.internal.registry.SinkSchema;
 import org.jspecify.annotations.Nullable;
 
 /// What [Codecs#registry] gives. It reads and writes nothing itself, but becomes a [FramedCodec] in a topic, and its

@@ -1,6 +1,6 @@
 package dev.tidewater.api;
 
-import dev.tidewater.api.registry.SchemaText;
+import dev.tidewater.internal.registry.SchemaText;
 
 /// What [RegistryCodec] needs of Avro or Protobuf.
 interface RegistryFormat<T> {

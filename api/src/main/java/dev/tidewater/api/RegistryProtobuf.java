@@ -4,7 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
-import dev.tidewater.api.registry.SchemaText;
+import dev.tidewater.internal.registry.SchemaText;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.LinkedHashMap;

@@ -2,8 +2,8 @@ package dev.tidewater.api;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.Leap;
-import dev.tidewater.api.graph.OwnTimers;
+import dev.tidewater.internal.graph.Leap;
+import dev.tidewater.internal.graph.OwnTimers;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;

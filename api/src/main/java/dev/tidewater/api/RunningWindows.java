@@ -1,9 +1,9 @@
 package dev.tidewater.api;
 
-import dev.tidewater.api.graph.FixedWindows;
-import dev.tidewater.api.graph.Leap;
-import dev.tidewater.api.graph.OwnTimers;
-import dev.tidewater.api.graph.Settled;
+import dev.tidewater.internal.graph.FixedWindows;
+import dev.tidewater.internal.graph.Leap;
+import dev.tidewater.internal.graph.OwnTimers;
+import dev.tidewater.internal.graph.Settled;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

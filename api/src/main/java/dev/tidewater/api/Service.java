@@ -2,7 +2,7 @@ package dev.tidewater.api;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.CallLimits;
+import dev.tidewater.internal.graph.CallLimits;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;

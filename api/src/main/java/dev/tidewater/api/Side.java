@@ -2,7 +2,7 @@ package dev.tidewater.api;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.Node;
+import dev.tidewater.internal.graph.Node;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

@@ -2,11 +2,11 @@ package dev.tidewater.api;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.Adoption;
-import dev.tidewater.api.graph.Node;
-import dev.tidewater.api.graph.Outgoing;
-import dev.tidewater.api.graph.TopicCodecs;
-import dev.tidewater.api.registry.Schemas;
+import dev.tidewater.internal.graph.Adoption;
+import dev.tidewater.internal.graph.Node;
+import dev.tidewater.internal.graph.Outgoing;
+import dev.tidewater.internal.graph.TopicCodecs;
+import dev.tidewater.internal.registry.Schemas;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;

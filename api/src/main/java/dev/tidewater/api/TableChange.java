@@ -1,6 +1,6 @@
 package dev.tidewater.api;
 
-import dev.tidewater.api.graph.ChangePlace;
+import dev.tidewater.internal.graph.ChangePlace;
 import org.jspecify.annotations.Nullable;
 
 /// A change of a [KeyedTable], on its way to a join.

@@ -1,6 +1,6 @@
 package dev.tidewater.api;
 
-import dev.tidewater.api.graph.ChangePlace;
+import dev.tidewater.internal.graph.ChangePlace;
 import java.nio.ByteBuffer;
 import java.util.List;
 

@@ -1,6 +1,6 @@
 package dev.tidewater.api;
 
-import dev.tidewater.api.graph.Bridging;
+import dev.tidewater.internal.graph.Bridging;
 import java.time.Duration;
 
 /// When the records of a [keyed table][Flow#keyedTable] take effect.

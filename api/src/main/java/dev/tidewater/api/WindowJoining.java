@@ -3,9 +3,9 @@ package dev.tidewater.api;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.tidewater.api.graph.Leap;
-import dev.tidewater.api.graph.OwnTimers;
-import dev.tidewater.api.graph.Settled;
+import dev.tidewater.internal.graph.Leap;
+import dev.tidewater.internal.graph.OwnTimers;
+import dev.tidewater.internal.graph.Settled;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;

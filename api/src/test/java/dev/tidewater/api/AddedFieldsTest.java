@@ -5,9 +5,9 @@ import static dev.tidewater.api.Jsons.read;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.StateHistory;
-import dev.tidewater.api.graph.StoredJson;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.StateHistory;
+import dev.tidewater.internal.graph.StoredJson;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

@@ -3,7 +3,7 @@ package dev.tidewater.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
-import dev.tidewater.api.graph.Rules;
+import dev.tidewater.internal.graph.Rules;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.LocalTime;

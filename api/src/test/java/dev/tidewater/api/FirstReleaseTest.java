@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.Node;
-import dev.tidewater.api.graph.Rules;
-import dev.tidewater.api.graph.StoredJson;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.Node;
+import dev.tidewater.internal.graph.Rules;
+import dev.tidewater.internal.graph.StoredJson;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Date;

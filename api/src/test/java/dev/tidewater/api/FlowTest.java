@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.GraphShape;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.GraphShape;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.tidewater.api.graph.FormerJson;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.HiddenFields;
+import dev.tidewater.internal.graph.FormerJson;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.HiddenFields;
 import dev.tidewater.testing.KnownBug;
 import java.net.URL;
 import java.net.URLClassLoader;

@@ -3,9 +3,9 @@ package dev.tidewater.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.GraphChange;
-import dev.tidewater.api.graph.HiddenFields;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.GraphChange;
+import dev.tidewater.internal.graph.HiddenFields;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;

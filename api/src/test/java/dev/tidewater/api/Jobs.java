@@ -1,7 +1,7 @@
 package dev.tidewater.api;
 
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.GraphShape;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.GraphShape;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;

@@ -3,8 +3,8 @@ package dev.tidewater.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.api.graph.Rules;
-import dev.tidewater.api.graph.TopicCodecs;
+import dev.tidewater.internal.graph.Rules;
+import dev.tidewater.internal.graph.TopicCodecs;
 import java.util.List;
 import java.util.function.Supplier;
 

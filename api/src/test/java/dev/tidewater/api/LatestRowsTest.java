@@ -2,7 +2,7 @@ package dev.tidewater.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.api.graph.ChangePlace;
+import dev.tidewater.internal.graph.ChangePlace;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

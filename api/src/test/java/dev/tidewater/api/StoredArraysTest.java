@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.sun.management.ThreadMXBean;
 import dev.tidewater.api.fields.Fields;
-import dev.tidewater.api.graph.Rules;
+import dev.tidewater.internal.graph.Rules;
 import java.lang.invoke.MethodType;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Array;

@@ -8,7 +8,7 @@ import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidewater.api.Samples.Box;
 import dev.tidewater.api.Samples.Color;
-import dev.tidewater.api.graph.Rules;
+import dev.tidewater.internal.graph.Rules;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayDeque;

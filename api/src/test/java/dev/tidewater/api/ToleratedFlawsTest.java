@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
-import dev.tidewater.api.graph.CodecFlaws;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.Rules;
+import dev.tidewater.internal.graph.CodecFlaws;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.Rules;
 import dev.tidewater.testing.KnownBug;
 import java.util.LinkedHashSet;
 import java.util.List;

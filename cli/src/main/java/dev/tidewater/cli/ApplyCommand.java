@@ -1,9 +1,9 @@
 package dev.tidewater.cli;
 
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.coordinator.view.StatusView.UpgradesView;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Release;
+import dev.tidewater.internal.graph.Rules;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.ConfigFile;

@@ -1,6 +1,6 @@
 package dev.tidewater.cli;
 
-import dev.tidewater.api.graph.JobEnvironment;
+import dev.tidewater.internal.graph.JobEnvironment;
 import dev.tidewater.node.ClusterOptions;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;

@@ -1,9 +1,9 @@
 package dev.tidewater.cli;
 
-import dev.tidewater.api.graph.Wiring;
 import dev.tidewater.core.coordinator.view.StatusView.UpgradesView;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.UsersText;
+import dev.tidewater.internal.graph.Wiring;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Operator;
 import dev.tidewater.node.Waits;

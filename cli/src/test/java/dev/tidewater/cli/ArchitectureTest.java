@@ -31,19 +31,20 @@ class ArchitectureTest {
             .withImportOption(location -> !location.contains("-tests.jar"))
             .importPackages("dev.tidewater");
 
-    /// Each module may use only modules that come before it, so there is no cycle.
+    /// Each module may use only modules that come before it, so there is no cycle. `api` and `internal` are one jar.
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            api     | api
-            fleet   | api
-            testkit | api
-            core    | api
-            state   | api core
-            broker  | broker
-            kafka   | api core
-            node    | api core state broker kafka
-            tools   | api fleet testkit core state broker kafka node
-            cli     | api testkit core kafka node tools
+            api      | internal
+            internal | api
+            fleet    | api
+            testkit  | api internal
+            core     | api internal
+            state    | api internal core
+            broker   | broker
+            kafka    | api internal core
+            node     | api internal core state broker kafka
+            tools    | api internal fleet testkit core state broker kafka node
+            cli      | api internal testkit core kafka node tools
             """)
     void aModuleUsesOnly(String module, String others) {
         String[] allowed = Stream.of((module + " " + others).split(" "))

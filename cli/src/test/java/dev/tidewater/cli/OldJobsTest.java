@@ -2,10 +2,10 @@ package dev.tidewater.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.internal.graph.Rules;
 import dev.tidewater.node.Waits;
 import dev.tidewater.node.config.ConfigFile;
 import dev.tidewater.node.config.Setting;

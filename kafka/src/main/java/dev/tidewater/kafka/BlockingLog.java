@@ -1,6 +1,5 @@
 package dev.tidewater.kafka;
 
-import dev.tidewater.api.table.DeclaredTable;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Log;
@@ -11,6 +10,7 @@ import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.log.TrimmedException;
 import dev.tidewater.core.table.TableLoad;
+import dev.tidewater.internal.table.DeclaredTable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -1,7 +1,7 @@
 package dev.tidewater.kafka;
 
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.model.Topic;
+import dev.tidewater.internal.graph.Graph;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

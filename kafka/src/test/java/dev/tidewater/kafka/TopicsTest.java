@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Topic;
+import dev.tidewater.internal.graph.Graph;
 import dev.tidewater.testing.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,11 +1,11 @@
 package dev.tidewater.node;
 
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.ledger.SaveOrder;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.schema.SchemaFact;
 import dev.tidewater.core.schema.SchemaWant;
+import dev.tidewater.internal.graph.Graph;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.Config;

@@ -70,7 +70,7 @@ public final class CompilerAdvice {
             "api.PlainFields::takes",
             "api.PlainFields::shortVarint",
             "api.NumberField::write",
-            "api.graph.Varints::put*",
+            "internal.graph.Varints::put*",
             // The way from a frame to its cells and rows, and back, is many small steps.
             "core.bin.Frame::begin",
             "core.bin.FrameCells::readForeseen",

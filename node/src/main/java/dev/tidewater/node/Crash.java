@@ -2,7 +2,7 @@ package dev.tidewater.node;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.tidewater.api.guard.FullHeap;
+import dev.tidewater.internal.guard.FullHeap;
 import dev.tidewater.node.config.UserError;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;

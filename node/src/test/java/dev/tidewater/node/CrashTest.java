@@ -3,9 +3,9 @@ package dev.tidewater.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.api.guard.Guard;
-import dev.tidewater.api.guard.JobProcess;
-import dev.tidewater.api.guard.Limits;
+import dev.tidewater.internal.guard.Guard;
+import dev.tidewater.internal.guard.JobProcess;
+import dev.tidewater.internal.guard.Limits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

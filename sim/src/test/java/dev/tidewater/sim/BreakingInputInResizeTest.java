@@ -2,11 +2,11 @@ package dev.tidewater.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.api.guard.Guard;
-import dev.tidewater.api.guard.Hang;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.model.Sizes;
 import dev.tidewater.core.resize.ResizeRun;
+import dev.tidewater.internal.guard.Guard;
+import dev.tidewater.internal.guard.Hang;
 import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Resizer;

@@ -2,7 +2,7 @@ package dev.tidewater.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.api.graph.Node;
+import dev.tidewater.internal.graph.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.fault.Fault;
 import dev.tidewater.sim.workload.Traffic;

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidewater.api.guard.Guard;
-import dev.tidewater.api.guard.Hang;
 import dev.tidewater.core.coordinator.losses.Recovery;
 import dev.tidewater.core.coordinator.view.StuckView;
+import dev.tidewater.internal.guard.Guard;
+import dev.tidewater.internal.guard.Hang;
 import dev.tidewater.sim.cluster.Setup;
 import java.util.List;
 import java.util.Map;

@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.api.guard.Guard;
-import dev.tidewater.api.guard.Hang;
 import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.coordinator.view.StuckView;
 import dev.tidewater.core.ledger.History;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.internal.guard.Guard;
+import dev.tidewater.internal.guard.Hang;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.cluster.WorkerNode;
 import dev.tidewater.sim.world.Machine;

@@ -7,13 +7,13 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.TableTime;
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.view.TopView;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.message.StageWait;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.internal.graph.Graph;
 import dev.tidewater.sim.LoadedScene.Extra;
 import dev.tidewater.sim.LoadedScene.Load;
 import dev.tidewater.sim.cluster.Cluster;

@@ -3,8 +3,6 @@ package dev.tidewater.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.GraphChange;
 import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.log.Partition;
@@ -12,6 +10,8 @@ import dev.tidewater.core.message.CoordinatorMessage.Directions;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.restore.Allowances;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.GraphChange;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.log.SimPartition;

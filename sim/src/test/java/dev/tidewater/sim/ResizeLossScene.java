@@ -8,7 +8,6 @@ import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.losses.Recovery;
@@ -25,6 +24,7 @@ import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.core.restore.Succession;
 import dev.tidewater.core.savepoint.SavepointRun;
 import dev.tidewater.core.wire.OutputPosition;
+import dev.tidewater.internal.graph.Rules;
 import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Resizer;

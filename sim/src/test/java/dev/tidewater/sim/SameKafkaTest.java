@@ -8,11 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.Partitioning;
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.restore.Allowances;
 import dev.tidewater.core.savepoint.SavepointRun;
+import dev.tidewater.internal.graph.Graph;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.world.Scheduler;

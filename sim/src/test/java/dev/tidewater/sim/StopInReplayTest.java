@@ -2,13 +2,13 @@ package dev.tidewater.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.api.guard.Guard;
-import dev.tidewater.api.guard.Hang;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.UnreplayedOutput;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.internal.guard.Guard;
+import dev.tidewater.internal.guard.Hang;
 import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.cluster.WorkerNode;
 import dev.tidewater.sim.world.Dice;

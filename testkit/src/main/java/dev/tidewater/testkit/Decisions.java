@@ -1,10 +1,10 @@
 package dev.tidewater.testkit;
 
-import dev.tidewater.api.guard.Failure;
-import dev.tidewater.api.guard.Guard;
-import dev.tidewater.api.guard.InputId;
-import dev.tidewater.api.guard.Limits;
-import dev.tidewater.api.registry.SchemaAwaited;
+import dev.tidewater.internal.guard.Failure;
+import dev.tidewater.internal.guard.Guard;
+import dev.tidewater.internal.guard.InputId;
+import dev.tidewater.internal.guard.Limits;
+import dev.tidewater.internal.registry.SchemaAwaited;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package dev.tidewater.testkit;
 
-import dev.tidewater.api.graph.JobEnvironment;
+import dev.tidewater.internal.graph.JobEnvironment;
 import java.util.function.Supplier;
 
 /// Gives a job under test the time zone and locale that it has on workers, and leaves the test its own. They belong to

@@ -1,7 +1,7 @@
 package dev.tidewater.testkit;
 
 import dev.tidewater.api.Headers;
-import dev.tidewater.api.graph.Envelope;
+import dev.tidewater.internal.graph.Envelope;
 import org.jspecify.annotations.Nullable;
 
 /// A committed record of a source lane.

@@ -1,7 +1,7 @@
 package dev.tidewater.testkit;
 
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.table.TableHistory;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.table.TableHistory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;

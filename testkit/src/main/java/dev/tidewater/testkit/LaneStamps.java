@@ -1,6 +1,6 @@
 package dev.tidewater.testkit;
 
-import dev.tidewater.api.graph.Rules;
+import dev.tidewater.internal.graph.Rules;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;

@@ -1,7 +1,7 @@
 package dev.tidewater.testkit;
 
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.Node;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.Node;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -2,11 +2,11 @@ package dev.tidewater.testkit;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.Envelope;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.Node;
-import dev.tidewater.api.graph.Rules;
-import dev.tidewater.api.table.TableVersion;
+import dev.tidewater.internal.graph.Envelope;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.Node;
+import dev.tidewater.internal.graph.Rules;
+import dev.tidewater.internal.table.TableVersion;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

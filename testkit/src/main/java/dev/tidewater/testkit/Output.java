@@ -1,7 +1,7 @@
 package dev.tidewater.testkit;
 
 import dev.tidewater.api.Headers;
-import dev.tidewater.api.graph.Graph;
+import dev.tidewater.internal.graph.Graph;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Objects;

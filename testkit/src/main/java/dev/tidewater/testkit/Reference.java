@@ -1,7 +1,7 @@
 package dev.tidewater.testkit;
 
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.table.TableVersion;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.table.TableVersion;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;

@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Partitioning;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.Node;
-import dev.tidewater.api.graph.Rules;
-import dev.tidewater.api.table.TableVersion;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.Node;
+import dev.tidewater.internal.graph.Rules;
+import dev.tidewater.internal.table.TableVersion;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;

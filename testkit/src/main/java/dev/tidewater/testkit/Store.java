@@ -1,6 +1,6 @@
 package dev.tidewater.testkit;
 
-import dev.tidewater.api.graph.Graph;
+import dev.tidewater.internal.graph.Graph;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

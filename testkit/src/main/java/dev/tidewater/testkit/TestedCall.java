@@ -3,8 +3,8 @@ package dev.tidewater.testkit;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Use;
-import dev.tidewater.api.graph.CallMessage.Ending;
-import dev.tidewater.api.graph.CallMessage.Ticket;
+import dev.tidewater.internal.graph.CallMessage.Ending;
+import dev.tidewater.internal.graph.CallMessage.Ticket;
 import java.util.function.Consumer;
 
 /// A call that a job under test has made. The test ends it with its final outcome, as if that were the first attempt's.

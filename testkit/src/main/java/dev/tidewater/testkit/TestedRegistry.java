@@ -2,12 +2,12 @@ package dev.tidewater.testkit;
 
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Use;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.registry.SchemaAwaited;
-import dev.tidewater.api.registry.SchemaSource;
-import dev.tidewater.api.registry.SchemaText;
-import dev.tidewater.api.registry.Schemas;
-import dev.tidewater.api.registry.SinkSchema;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.registry.SchemaAwaited;
+import dev.tidewater.internal.registry.SchemaSource;
+import dev.tidewater.internal.registry.SchemaText;
+import dev.tidewater.internal.registry.Schemas;
+import dev.tidewater.internal.registry.SinkSchema;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;

@@ -1,10 +1,10 @@
 package dev.tidewater.testkit;
 
 import dev.tidewater.api.State;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.Node;
-import dev.tidewater.api.graph.Wiring;
-import dev.tidewater.api.sharing.Fork;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.Node;
+import dev.tidewater.internal.graph.Wiring;
+import dev.tidewater.internal.sharing.Fork;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

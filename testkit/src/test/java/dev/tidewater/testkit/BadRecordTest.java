@@ -11,7 +11,7 @@ import dev.tidewater.api.Job;
 import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.Params;
 import dev.tidewater.api.State;
-import dev.tidewater.api.guard.InputId;
+import dev.tidewater.internal.guard.InputId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -17,7 +17,7 @@ import dev.tidewater.api.TimeToLive;
 import dev.tidewater.api.Timeouts;
 import dev.tidewater.api.Timers;
 import dev.tidewater.api.Windows;
-import dev.tidewater.api.graph.Rules;
+import dev.tidewater.internal.graph.Rules;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

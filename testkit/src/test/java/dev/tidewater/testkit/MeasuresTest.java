@@ -14,7 +14,7 @@ import dev.tidewater.api.Measure;
 import dev.tidewater.api.Measures;
 import dev.tidewater.api.Windowed;
 import dev.tidewater.api.Windows;
-import dev.tidewater.api.graph.Rules;
+import dev.tidewater.internal.graph.Rules;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;

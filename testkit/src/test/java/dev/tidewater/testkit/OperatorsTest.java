@@ -14,7 +14,7 @@ import dev.tidewater.api.MapState;
 import dev.tidewater.api.ValueState;
 import dev.tidewater.api.Windowed;
 import dev.tidewater.api.Windows;
-import dev.tidewater.api.graph.Rules;
+import dev.tidewater.internal.graph.Rules;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -10,7 +10,7 @@ import dev.tidewater.api.Flow;
 import dev.tidewater.api.KeyedFunction;
 import dev.tidewater.api.KeyedStream;
 import dev.tidewater.api.ValueState;
-import dev.tidewater.api.graph.Graph;
+import dev.tidewater.internal.graph.Graph;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

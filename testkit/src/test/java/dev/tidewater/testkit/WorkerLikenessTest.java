@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.Context;
 import dev.tidewater.api.MapState;
-import dev.tidewater.api.graph.JobEnvironment;
+import dev.tidewater.internal.graph.JobEnvironment;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Locale;

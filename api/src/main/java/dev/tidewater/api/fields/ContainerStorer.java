@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JavaType;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Form;
 import dev.tidewater.api.Nesting;
-import dev.tidewater.api.graph.Rules;
+import dev.tidewater.internal.graph.Rules;
 import java.lang.reflect.Constructor;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;

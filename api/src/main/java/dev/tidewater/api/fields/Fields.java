@@ -3,7 +3,7 @@ package dev.tidewater.api.fields;
 import com.fasterxml.jackson.databind.JavaType;
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Form;
-import dev.tidewater.api.graph.Rules;
+import dev.tidewater.internal.graph.Rules;
 import java.lang.reflect.Modifier;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;

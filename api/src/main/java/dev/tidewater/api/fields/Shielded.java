@@ -1,6 +1,6 @@
 package dev.tidewater.api.fields;
 
-import dev.tidewater.api.graph.RefusesNull;
+import dev.tidewater.internal.graph.RefusesNull;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

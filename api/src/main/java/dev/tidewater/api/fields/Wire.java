@@ -1,7 +1,7 @@
 package dev.tidewater.api.fields;
 
 import dev.tidewater.api.ByteWriter;
-import dev.tidewater.api.graph.Varints;
+import dev.tidewater.internal.graph.Varints;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

@@ -7,7 +7,7 @@ import dev.tidewater.api.Codec;
 import dev.tidewater.api.Form;
 import dev.tidewater.api.Use;
 import dev.tidewater.api.fields.Fields;
-import dev.tidewater.api.graph.StoredJson;
+import dev.tidewater.internal.graph.StoredJson;
 import java.io.IOException;
 import java.util.function.Function;
 

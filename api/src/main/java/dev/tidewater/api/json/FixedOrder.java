@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /// Keeps hashes out of the order of sets and maps, since they differ between processes. One is read in the order of the
 /// JSON. It is written sorted, unless it is declared with an order of its own, as a `LinkedHashSet` or a `TreeMap` is.
 final class FixedOrder extends SimpleModule {
-    /// An attribute for a writer; see [dev.tidewater.api.graph.StoredJson#keepSetsPlain].
+    /// An attribute for a writer; see [dev.tidewater.internal.graph.StoredJson#keepSetsPlain].
     static final Object PLAIN_SETS = new Object();
 
     private static final JsonFormat.Feature SORTED = JsonFormat.Feature.WRITE_SORTED_MAP_ENTRIES;

@@ -21,7 +21,7 @@ import com.fasterxml.jackson.databind.ser.std.BeanSerializerBase;
 import dev.tidewater.api.Form;
 import dev.tidewater.api.Use;
 import dev.tidewater.api.fields.IsoTimes;
-import dev.tidewater.api.graph.CodecFlaws;
+import dev.tidewater.internal.graph.CodecFlaws;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SequencedMap;

@@ -80,7 +80,7 @@ final class JsonForms {
         }
     }
 
-    /// See [dev.tidewater.api.graph.StoredJson].
+    /// See [dev.tidewater.internal.graph.StoredJson].
     static Form ofFirstRelease(Class<?> type, @Nullable Use use, boolean hasDefaults) {
         JsonForms forms = new JsonForms(use, true, hasDefaults);
         Form form = forms.of(type);

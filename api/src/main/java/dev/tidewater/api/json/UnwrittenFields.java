@@ -21,7 +21,7 @@ import com.fasterxml.jackson.databind.util.SimpleBeanPropertyDefinition;
 import com.fasterxml.jackson.databind.util.StdConverter;
 import dev.tidewater.api.fields.Fields;
 import dev.tidewater.api.fields.Instances;
-import dev.tidewater.api.graph.HiddenFields;
+import dev.tidewater.internal.graph.HiddenFields;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -2,7 +2,7 @@ package dev.tidewater.api.json;
 
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.tidewater.api.graph.HiddenFields;
+import dev.tidewater.internal.graph.HiddenFields;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;

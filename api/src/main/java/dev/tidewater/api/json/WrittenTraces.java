@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.Module;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.util.StdConverter;
-import dev.tidewater.api.guard.JobTraces;
+import dev.tidewater.internal.guard.JobTraces;
 import org.jspecify.annotations.Nullable;
 
 /// Writes an exception's stack trace as the job's own code would get it. See [JobTraces].

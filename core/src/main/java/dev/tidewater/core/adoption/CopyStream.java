@@ -2,7 +2,6 @@ package dev.tidewater.core.adoption;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.Adoption;
 import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Header;
@@ -15,6 +14,7 @@ import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.AdoptedSink;
 import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.core.worker.output.AckBarrier;
+import dev.tidewater.internal.graph.Adoption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -2,12 +2,12 @@ package dev.tidewater.core.bin;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.Combination;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.RejectedChange;
-import dev.tidewater.api.sharing.Trials;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.wire.Total;
+import dev.tidewater.internal.graph.Combination;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.RejectedChange;
+import dev.tidewater.internal.sharing.Trials;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 

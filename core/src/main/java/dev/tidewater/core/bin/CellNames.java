@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.State;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.Node;
 
 /// How the cells of a keyed function's state are named, for tools that read or write checkpoints.
 public final class CellNames {

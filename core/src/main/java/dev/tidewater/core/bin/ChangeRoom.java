@@ -1,6 +1,6 @@
 package dev.tidewater.core.bin;
 
-import dev.tidewater.api.guard.Guard;
+import dev.tidewater.internal.guard.Guard;
 
 /// Holds one input's changes of state to their limit. They are only ever appended, and those that later ones have
 /// replaced do not count. So whenever they have grown by an eighth, their keeper drops those, and the rest are judged.

@@ -1,11 +1,11 @@
 package dev.tidewater.core.bin;
 
 import dev.tidewater.api.ByteWriter;
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.state.BinState.Lookup;
 import dev.tidewater.core.wire.Block;
 import dev.tidewater.core.wire.ByteReader;
+import dev.tidewater.internal.graph.Graph;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;

@@ -1,10 +1,10 @@
 package dev.tidewater.core.bin;
 
 import dev.tidewater.api.ByteWriter;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.guard.Guard;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Counts;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.guard.Guard;
 import java.util.ArrayList;
 import java.util.Arrays;
 
@@ -90,7 +90,7 @@ final class Effects {
         return isWhole(output) ? ~fields[output * WIDTH] : fields[output * WIDTH];
     }
 
-    /// Whether it was added with its channel's complement, as a packed [dev.tidewater.api.graph.Outgoing] is.
+    /// Whether it was added with its channel's complement, as a packed [dev.tidewater.internal.graph.Outgoing] is.
     boolean isWhole(int output) {
         return fields[output * WIDTH] < 0;
     }

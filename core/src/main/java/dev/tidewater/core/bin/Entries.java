@@ -2,8 +2,6 @@ package dev.tidewater.core.bin;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Headers;
-import dev.tidewater.api.graph.Envelope;
-import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
@@ -12,6 +10,8 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.ByteReader;
 import dev.tidewater.core.wire.Origin;
+import dev.tidewater.internal.graph.Envelope;
+import dev.tidewater.internal.graph.Node;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;

@@ -3,12 +3,12 @@ package dev.tidewater.core.bin;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.ByteWriter;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.guard.Guard;
 import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.wire.ByteReader;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.guard.Guard;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,9 +1,9 @@
 package dev.tidewater.core.bin;
 
 import dev.tidewater.api.ByteWriter;
-import dev.tidewater.api.guard.Guard;
 import dev.tidewater.core.bin.WindowTable.Window;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.internal.guard.Guard;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

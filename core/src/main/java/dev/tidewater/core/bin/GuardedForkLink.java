@@ -2,8 +2,8 @@ package dev.tidewater.core.bin;
 
 import static java.lang.invoke.MethodHandles.lookup;
 
-import dev.tidewater.api.sharing.Fork;
-import dev.tidewater.api.sharing.Handout;
+import dev.tidewater.internal.sharing.Fork;
+import dev.tidewater.internal.sharing.Handout;
 
 /// Gives a value to readers that must not see each other's changes. It is a pattern; see [OperatorLink].
 final class GuardedForkLink extends OperatorLink {

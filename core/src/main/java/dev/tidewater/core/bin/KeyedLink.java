@@ -10,8 +10,8 @@ import dev.tidewater.api.MapState;
 import dev.tidewater.api.State;
 import dev.tidewater.api.TableView;
 import dev.tidewater.api.ValueState;
-import dev.tidewater.api.graph.Counters;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.internal.graph.Counters;
 import org.jspecify.annotations.Nullable;
 
 /// Runs a keyed function. It is a pattern; see [OperatorLink]. A further instance is the context of one call, which

@@ -1,8 +1,8 @@
 package dev.tidewater.core.bin;
 
 import dev.tidewater.api.ByteWriter;
-import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.internal.graph.Envelope;
 import java.util.function.Consumer;
 
 /// A record of a lane, as a [BinRunner] needs it. It is valid until the runner returns.

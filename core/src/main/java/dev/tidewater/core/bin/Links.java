@@ -2,15 +2,15 @@ package dev.tidewater.core.bin;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.CausedBy;
-import dev.tidewater.api.graph.FixedWindows;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.Node;
-import dev.tidewater.api.graph.OwnTimers;
-import dev.tidewater.api.sharing.Fork;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.internal.graph.CausedBy;
+import dev.tidewater.internal.graph.FixedWindows;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.Node;
+import dev.tidewater.internal.graph.OwnTimers;
+import dev.tidewater.internal.sharing.Fork;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -1,10 +1,10 @@
 package dev.tidewater.core.bin;
 
 import dev.tidewater.api.Partitioning;
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.internal.graph.Graph;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.Stream;

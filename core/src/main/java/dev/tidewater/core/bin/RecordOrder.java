@@ -1,12 +1,12 @@
 package dev.tidewater.core.bin;
 
-import dev.tidewater.api.graph.Node;
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.Block;
+import dev.tidewater.internal.graph.Node;
+import dev.tidewater.internal.graph.Rules;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

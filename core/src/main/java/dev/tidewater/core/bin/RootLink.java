@@ -4,9 +4,9 @@ import static java.lang.invoke.MethodHandles.lookup;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.Codec;
-import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.RejectReason;
+import dev.tidewater.internal.graph.JobEnvironment;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

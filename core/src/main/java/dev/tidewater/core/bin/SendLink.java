@@ -4,7 +4,7 @@ import static java.lang.invoke.MethodHandles.lookup;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.ByteWriter;
-import dev.tidewater.api.graph.Node;
+import dev.tidewater.internal.graph.Node;
 
 /// Encodes a value, with its new key, for an exchange. It is a pattern; see [OperatorLink].
 final class SendLink extends OperatorLink {

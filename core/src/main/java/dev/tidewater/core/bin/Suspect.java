@@ -2,15 +2,15 @@ package dev.tidewater.core.bin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tidewater.api.guard.Failure;
-import dev.tidewater.api.guard.InputId;
-import dev.tidewater.api.guard.Limits;
 import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.state.BinState;
 import dev.tidewater.core.wire.Block;
 import dev.tidewater.core.wire.ByteReader;
+import dev.tidewater.internal.guard.Failure;
+import dev.tidewater.internal.guard.InputId;
+import dev.tidewater.internal.guard.Limits;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,16 +1,16 @@
 package dev.tidewater.core.bin;
 
 import dev.tidewater.api.ByteWriter;
-import dev.tidewater.api.guard.Failure;
-import dev.tidewater.api.guard.InputId;
-import dev.tidewater.api.guard.LimitExceeded;
-import dev.tidewater.api.guard.LoneTry;
-import dev.tidewater.api.registry.SchemaAwaited;
 import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.RejectReason;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.state.BinState;
+import dev.tidewater.internal.guard.Failure;
+import dev.tidewater.internal.guard.InputId;
+import dev.tidewater.internal.guard.LimitExceeded;
+import dev.tidewater.internal.guard.LoneTry;
+import dev.tidewater.internal.registry.SchemaAwaited;
 import java.lang.ref.WeakReference;
 import java.util.Collection;
 import java.util.HashMap;

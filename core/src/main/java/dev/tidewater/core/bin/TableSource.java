@@ -1,6 +1,6 @@
 package dev.tidewater.core.bin;
 
-import dev.tidewater.api.table.TableVersion;
+import dev.tidewater.internal.table.TableVersion;
 import org.jspecify.annotations.Nullable;
 
 /// Where a lane's inputs find the job's shared tables.

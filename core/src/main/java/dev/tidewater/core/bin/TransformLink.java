@@ -3,9 +3,9 @@ package dev.tidewater.core.bin;
 import static java.lang.invoke.MethodHandles.lookup;
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.CausedBy;
-import dev.tidewater.api.graph.Envelope;
-import dev.tidewater.api.graph.Node;
+import dev.tidewater.internal.graph.CausedBy;
+import dev.tidewater.internal.graph.Envelope;
+import dev.tidewater.internal.graph.Node;
 
 /// Runs a map or a filter. It is a pattern; see [OperatorLink].
 final class TransformLink extends OperatorLink {

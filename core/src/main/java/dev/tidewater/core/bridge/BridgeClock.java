@@ -2,7 +2,6 @@ package dev.tidewater.core.bridge;
 
 import dev.tidewater.api.BridgeTime;
 import dev.tidewater.api.BridgeTime.OwnTimestamps;
-import dev.tidewater.api.graph.Bridging;
 import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.ledger.Rollback;
 import dev.tidewater.core.log.AgreedClock;
@@ -12,6 +11,7 @@ import dev.tidewater.core.progress.LateRecords;
 import dev.tidewater.core.progress.Progress;
 import dev.tidewater.core.wire.Origin.Timing;
 import dev.tidewater.core.wire.SourceTime;
+import dev.tidewater.internal.graph.Bridging;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package dev.tidewater.core.bridge;
 
-import dev.tidewater.api.graph.ChangePlace;
 import dev.tidewater.core.model.JobSpec;
+import dev.tidewater.internal.graph.ChangePlace;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -2,7 +2,6 @@ package dev.tidewater.core.bridge;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.LogRecord;
@@ -15,6 +14,7 @@ import dev.tidewater.core.model.Restoration;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.wire.Origin;
+import dev.tidewater.internal.graph.Graph;
 import java.time.Instant;
 
 /// What a merged record's copy holds, and where it goes. One that cannot be an event is copied without its key to the

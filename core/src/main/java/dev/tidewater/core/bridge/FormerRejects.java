@@ -1,9 +1,6 @@
 package dev.tidewater.core.bridge;
 
 import dev.tidewater.api.Codecs;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.JobEnvironment;
-import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
@@ -11,6 +8,9 @@ import dev.tidewater.core.model.Reuse;
 import dev.tidewater.core.model.Splice;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.Control;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.JobEnvironment;
+import dev.tidewater.internal.graph.Node;
 import java.util.List;
 
 /// Knows the records of a topic that an earlier job, whose source it was, rejected while reading past its savepoint.

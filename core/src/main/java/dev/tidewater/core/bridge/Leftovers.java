@@ -2,7 +2,6 @@ package dev.tidewater.core.bridge;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
@@ -10,6 +9,7 @@ import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.wire.ByteReader;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;
+import dev.tidewater.internal.graph.Rules;
 import java.util.stream.IntStream;
 
 /// Knows what another job has added to a topic: control records, and copies of misplaced or bridged records. That

@@ -1,11 +1,11 @@
 package dev.tidewater.core.bridge;
 
 import dev.tidewater.api.Codecs;
-import dev.tidewater.api.graph.PartitionKeys;
 import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.ForwardingRecord;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.internal.graph.PartitionKeys;
 
 /// A bridged record with one of the [PartitionKeys] in place of its own key.
 public record PartitionKeyed(LogRecord record, Slice key) implements ForwardingRecord {

@@ -3,13 +3,13 @@ package dev.tidewater.core.bridge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.Headers;
-import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.progress.Salvage;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.RollbackHeader;
+import dev.tidewater.internal.graph.Envelope;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

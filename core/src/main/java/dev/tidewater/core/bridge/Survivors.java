@@ -1,6 +1,5 @@
 package dev.tidewater.core.bridge;
 
-import dev.tidewater.api.graph.PartitionKeys;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.LogRecord;
@@ -9,6 +8,7 @@ import dev.tidewater.core.model.Reuse;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.progress.Salvage;
 import dev.tidewater.core.wire.Signer;
+import dev.tidewater.internal.graph.PartitionKeys;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

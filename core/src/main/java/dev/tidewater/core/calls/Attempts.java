@@ -1,7 +1,7 @@
 package dev.tidewater.core.calls;
 
-import dev.tidewater.api.graph.CallMessage.Request;
-import dev.tidewater.api.graph.Callee;
+import dev.tidewater.internal.graph.CallMessage.Request;
+import dev.tidewater.internal.graph.Callee;
 import java.util.function.Consumer;
 
 /// Runs a job's client, away from the thread of the [Callers].

@@ -1,9 +1,5 @@
 package dev.tidewater.core.calls;
 
-import dev.tidewater.api.graph.CallMessage.Echo;
-import dev.tidewater.api.graph.CallMessage.Probe;
-import dev.tidewater.api.graph.CallMessage.Request;
-import dev.tidewater.api.graph.Callee;
 import dev.tidewater.core.adoption.Answers;
 import dev.tidewater.core.adoption.StateLog;
 import dev.tidewater.core.base.Clock;
@@ -12,6 +8,10 @@ import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.CallSite;
 import dev.tidewater.core.worker.output.AckBarrier;
+import dev.tidewater.internal.graph.CallMessage.Echo;
+import dev.tidewater.internal.graph.CallMessage.Probe;
+import dev.tidewater.internal.graph.CallMessage.Request;
+import dev.tidewater.internal.graph.Callee;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;

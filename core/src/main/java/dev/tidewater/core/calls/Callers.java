@@ -1,13 +1,13 @@
 package dev.tidewater.core.calls;
 
-import dev.tidewater.api.graph.Callee;
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.adoption.StagedReaders;
 import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.CallSite;
+import dev.tidewater.internal.graph.Callee;
+import dev.tidewater.internal.graph.Graph;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;

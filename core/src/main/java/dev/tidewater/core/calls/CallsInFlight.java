@@ -1,9 +1,9 @@
 package dev.tidewater.core.calls;
 
-import dev.tidewater.api.graph.CallMessage.Ending;
-import dev.tidewater.api.graph.CallMessage.Request;
-import dev.tidewater.api.graph.Callee;
 import dev.tidewater.core.base.Clock;
+import dev.tidewater.internal.graph.CallMessage.Ending;
+import dev.tidewater.internal.graph.CallMessage.Request;
+import dev.tidewater.internal.graph.Callee;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

@@ -1,13 +1,13 @@
 package dev.tidewater.core.calls;
 
 import dev.tidewater.api.Codecs;
-import dev.tidewater.api.graph.CallMessage;
 import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.worker.output.AckBarrier;
+import dev.tidewater.internal.graph.CallMessage;
 import java.util.stream.IntStream;
 
 /// Appends to a call's answers, as any producer of a source would.

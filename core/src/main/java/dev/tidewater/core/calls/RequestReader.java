@@ -1,6 +1,5 @@
 package dev.tidewater.core.calls;
 
-import dev.tidewater.api.graph.CallMessage;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
@@ -8,6 +7,7 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.log.TrimmedException;
 import dev.tidewater.core.wire.OutputPosition;
+import dev.tidewater.internal.graph.CallMessage;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;

@@ -3,13 +3,13 @@ package dev.tidewater.core.input;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.ByteWriter;
-import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.core.bin.Entries;
 import dev.tidewater.core.bin.LaneEvent;
 import dev.tidewater.core.log.LogReader;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Splice;
+import dev.tidewater.internal.graph.Envelope;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

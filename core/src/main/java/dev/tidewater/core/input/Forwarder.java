@@ -2,8 +2,6 @@ package dev.tidewater.core.input;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Headers;
-import dev.tidewater.api.graph.Envelope;
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bin.Admission;
 import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.bin.BinRunner;
@@ -19,6 +17,8 @@ import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;
+import dev.tidewater.internal.graph.Envelope;
+import dev.tidewater.internal.graph.Rules;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 

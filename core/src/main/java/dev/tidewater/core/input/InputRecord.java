@@ -3,8 +3,6 @@ package dev.tidewater.core.input;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.ByteWriter;
-import dev.tidewater.api.graph.Envelope;
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.bin.Entries;
 import dev.tidewater.core.bin.LaneEvent;
 import dev.tidewater.core.log.LogRecord;
@@ -13,6 +11,8 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Splice;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;
+import dev.tidewater.internal.graph.Envelope;
+import dev.tidewater.internal.graph.Graph;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -5,9 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Headers;
-import dev.tidewater.api.graph.Envelope;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bin.Entries;
@@ -21,6 +18,9 @@ import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.wire.ExchangeValue;
 import dev.tidewater.core.wire.Origin;
+import dev.tidewater.internal.graph.Envelope;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.Rules;
 
 /// Gives a classified record its effect on its bin: it is run, kept for later, forwarded, rejected or dropped.
 public final class Intake {

@@ -3,7 +3,6 @@ package dev.tidewater.core.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bin.OutputFilter;
 import dev.tidewater.core.bridge.Leftovers;
@@ -22,6 +21,7 @@ import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.RelayHeader;
 import dev.tidewater.core.wire.Signer;
+import dev.tidewater.internal.graph.Rules;
 import org.jspecify.annotations.Nullable;
 
 /// Decides what each record of one lane is. A cursor and all that look ahead of it ask here, so they cannot disagree.

@@ -1,13 +1,13 @@
 package dev.tidewater.core.input;
 
-import dev.tidewater.api.graph.Envelope;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.OutputPosition;
+import dev.tidewater.internal.graph.Envelope;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.Node;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,6 @@
 package dev.tidewater.core.input;
 
 import dev.tidewater.api.Partitioning;
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.model.Arrivals;
 import dev.tidewater.core.model.LaneId;
@@ -10,6 +9,7 @@ import dev.tidewater.core.model.Resizing;
 import dev.tidewater.core.model.Splice;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.Origin;
+import dev.tidewater.internal.graph.Rules;
 import org.jspecify.annotations.Nullable;
 
 /// What a lane's versions say about misplaced records, and when it last met one.

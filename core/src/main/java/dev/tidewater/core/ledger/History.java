@@ -1,6 +1,5 @@
 package dev.tidewater.core.ledger;
 
-import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.LedgerRecord.Assign;
 import dev.tidewater.core.ledger.LedgerRecord.Fenced;
@@ -9,6 +8,7 @@ import dev.tidewater.core.ledger.LedgerRecord.Scanned;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.internal.guard.InputId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

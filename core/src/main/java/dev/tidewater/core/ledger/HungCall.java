@@ -1,9 +1,9 @@
 package dev.tidewater.core.ledger;
 
-import dev.tidewater.api.guard.Failure;
-import dev.tidewater.api.guard.Hang;
-import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.model.Writer;
+import dev.tidewater.internal.guard.Failure;
+import dev.tidewater.internal.guard.Hang;
+import dev.tidewater.internal.guard.InputId;
 import org.jspecify.annotations.Nullable;
 /// What a process says of the call for which it is replaced.
 ///

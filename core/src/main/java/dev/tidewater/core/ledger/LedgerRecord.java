@@ -6,7 +6,6 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
-import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.log.Offsets;
 import dev.tidewater.core.log.Sighting;
@@ -17,6 +16,7 @@ import dev.tidewater.core.model.Takeover;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.progress.Progress;
 import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.internal.guard.InputId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package dev.tidewater.core.ledger;
 
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
@@ -8,6 +7,7 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Resizing;
 import dev.tidewater.core.model.Takeover;
 import dev.tidewater.core.wire.OutputPosition;
+import dev.tidewater.internal.graph.Rules;
 import java.util.List;
 
 /// Tells a lane's own output in a sink from that of other jobs and layouts, whose ordinals are of other series.

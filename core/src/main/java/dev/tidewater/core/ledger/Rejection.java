@@ -1,8 +1,8 @@
 package dev.tidewater.core.ledger;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.model.UsersText;
+import dev.tidewater.internal.guard.InputId;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

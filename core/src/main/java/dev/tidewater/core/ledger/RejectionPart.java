@@ -2,9 +2,9 @@ package dev.tidewater.core.ledger;
 
 import static dev.tidewater.core.ledger.LaneLedger.Verdict.notedIf;
 
-import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.ledger.LaneLedger.Snapshot;
 import dev.tidewater.core.ledger.LaneLedger.Verdict;
+import dev.tidewater.internal.guard.InputId;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;

@@ -1,6 +1,6 @@
 package dev.tidewater.core.ledger;
 
-import dev.tidewater.api.guard.InputId;
+import dev.tidewater.internal.guard.InputId;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package dev.tidewater.core.ledger;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.internal.guard.InputId;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;

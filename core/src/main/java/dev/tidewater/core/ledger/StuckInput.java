@@ -1,6 +1,6 @@
 package dev.tidewater.core.ledger;
 
-import dev.tidewater.api.guard.InputId;
+import dev.tidewater.internal.guard.InputId;
 import java.util.Objects;
 
 /// An input whose call has hung, or that is [Phase#FAILING]. Only its bin's owner may run it, and only once for each

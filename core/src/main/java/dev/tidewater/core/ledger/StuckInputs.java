@@ -1,9 +1,9 @@
 package dev.tidewater.core.ledger;
 
-import dev.tidewater.api.guard.InputId;
-import dev.tidewater.api.guard.Limits;
 import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.StuckInput.Phase;
+import dev.tidewater.internal.guard.InputId;
+import dev.tidewater.internal.guard.Limits;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

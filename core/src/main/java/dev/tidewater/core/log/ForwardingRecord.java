@@ -1,7 +1,7 @@
 package dev.tidewater.core.log;
 
 import dev.tidewater.api.Headers;
-import dev.tidewater.api.graph.Envelope;
+import dev.tidewater.internal.graph.Envelope;
 import org.jspecify.annotations.Nullable;
 
 /// Leaves all but the timestamp to another record.

@@ -3,7 +3,7 @@ package dev.tidewater.core.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.Headers;
-import dev.tidewater.api.graph.Envelope;
+import dev.tidewater.internal.graph.Envelope;
 import java.util.ArrayList;
 import java.util.List;
 

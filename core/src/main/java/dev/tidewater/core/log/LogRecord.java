@@ -1,8 +1,8 @@
 package dev.tidewater.core.log;
 
 import dev.tidewater.api.Headers;
-import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.core.base.KeyHash;
+import dev.tidewater.internal.graph.Envelope;
 import org.jspecify.annotations.Nullable;
 
 /// A record, read in place. It and its slices are valid until its reader advances.

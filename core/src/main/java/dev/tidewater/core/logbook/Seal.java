@@ -3,10 +3,10 @@ package dev.tidewater.core.logbook;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.internal.guard.InputId;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -1,7 +1,7 @@
 package dev.tidewater.core.model;
 
-import dev.tidewater.api.graph.CallNames;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.internal.graph.CallNames;
 
 /// One [call][dev.tidewater.api.KeyedStream#call] of a job. Its topics outlast resizes and restores.
 ///

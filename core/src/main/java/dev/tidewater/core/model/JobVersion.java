@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 ///
 /// @param number counts up from [#FIRST], which the job was created with and which has no such record
 /// @param id names its code and parameters to a [VersionLoader]
-/// @param rules the number of its [dev.tidewater.api.graph.Rules], or 0 for those that the job was created with
+/// @param rules the number of its [dev.tidewater.internal.graph.Rules], or 0 for those that the job was created with
 /// @param newExchanges the later stages that it has, and the version before lacks. Only the leader's list names them.
 /// @param erasure the newest that it or an earlier version has brought
 public record JobVersion(

@@ -1,8 +1,8 @@
 package dev.tidewater.core.model;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.tidewater.api.graph.FormerJson;
-import dev.tidewater.api.graph.Revivals;
+import dev.tidewater.internal.graph.FormerJson;
+import dev.tidewater.internal.graph.Revivals;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;

@@ -1,6 +1,6 @@
 package dev.tidewater.core.model;
 
-import dev.tidewater.api.graph.Graph;
+import dev.tidewater.internal.graph.Graph;
 /// A topic that Tidewater creates. All are stamped by the broker's clock.
 ///
 /// @param isCompactedSink whether it is a sink that Kafka compacts, and that is never trimmed

@@ -1,6 +1,6 @@
 package dev.tidewater.core.model;
 
-import dev.tidewater.api.graph.Graph;
+import dev.tidewater.internal.graph.Graph;
 import org.jspecify.annotations.Nullable;
 
 /// Gives a worker the code of a job's later versions.

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import dev.tidewater.api.BridgeTime;
-import dev.tidewater.api.graph.Bridging;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.savepoint.SavedStage;
+import dev.tidewater.internal.graph.Bridging;
 import java.time.Instant;
 import java.util.Map;
 import java.util.TreeMap;

@@ -2,7 +2,6 @@ package dev.tidewater.core.restore;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.ledger.Share;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Layout;
@@ -13,6 +12,7 @@ import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.savepoint.BinCounts;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.core.savepoint.SavedStage;
+import dev.tidewater.internal.graph.Rules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,11 @@
 package dev.tidewater.core.savepoint;
 
-import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Beginning;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.internal.graph.Envelope;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.Set;

@@ -3,7 +3,6 @@ package dev.tidewater.core.savepoint;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.ledger.Share;
 import dev.tidewater.core.model.Annex;
 import dev.tidewater.core.model.Beginning;
@@ -12,6 +11,7 @@ import dev.tidewater.core.model.LanePlace;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Reuse;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.internal.graph.Node;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

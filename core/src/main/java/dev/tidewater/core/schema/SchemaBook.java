@@ -1,14 +1,14 @@
 package dev.tidewater.core.schema;
 
-import dev.tidewater.api.registry.SchemaAwaited;
-import dev.tidewater.api.registry.SchemaSource;
-import dev.tidewater.api.registry.SchemaText;
-import dev.tidewater.api.registry.SinkSchema;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.schema.SchemaFact.GivenUp;
 import dev.tidewater.core.schema.SchemaFact.GivenUpAbove;
 import dev.tidewater.core.schema.SchemaFact.Known;
 import dev.tidewater.core.schema.SchemaFact.Registered;
+import dev.tidewater.internal.registry.SchemaAwaited;
+import dev.tidewater.internal.registry.SchemaSource;
+import dev.tidewater.internal.registry.SchemaText;
+import dev.tidewater.internal.registry.SinkSchema;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.tidewater.core.schema;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import dev.tidewater.api.registry.SchemaText;
+import dev.tidewater.internal.registry.SchemaText;
 import java.util.List;
 
 /// Something about a schema that holds for the life of a job. Versions are named by their
@@ -53,7 +53,7 @@ public sealed interface SchemaFact {
 
     /// The id that a sink writes.
     ///
-    /// @param sink see [dev.tidewater.api.registry.SinkSchema#name]
+    /// @param sink see [dev.tidewater.internal.registry.SinkSchema#name]
     record Registered(String sink, String subject, int id) implements SchemaFact {
         static String nameOf(String sink) {
             return "sink-" + sink;

@@ -1,9 +1,9 @@
 package dev.tidewater.core.table;
 
-import dev.tidewater.api.table.Rows;
 import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.SetBack;
+import dev.tidewater.internal.table.Rows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -2,11 +2,11 @@ package dev.tidewater.core.table;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.table.DeclaredTable;
-import dev.tidewater.api.table.Row;
-import dev.tidewater.api.table.Rows;
-import dev.tidewater.api.table.TableDraft;
 import dev.tidewater.core.log.Log;
+import dev.tidewater.internal.table.DeclaredTable;
+import dev.tidewater.internal.table.Row;
+import dev.tidewater.internal.table.Rows;
+import dev.tidewater.internal.table.TableDraft;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

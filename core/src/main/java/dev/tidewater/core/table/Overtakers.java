@@ -1,7 +1,7 @@
 package dev.tidewater.core.table;
 
-import dev.tidewater.api.table.DeclaredTable;
 import dev.tidewater.core.log.LogRecord;
+import dev.tidewater.internal.table.DeclaredTable;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;

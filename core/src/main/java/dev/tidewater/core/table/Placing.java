@@ -1,8 +1,8 @@
 package dev.tidewater.core.table;
 
-import dev.tidewater.api.table.DeclaredTable;
 import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.model.SetBack;
+import dev.tidewater.internal.table.DeclaredTable;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 

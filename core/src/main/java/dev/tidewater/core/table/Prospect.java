@@ -1,7 +1,7 @@
 package dev.tidewater.core.table;
 
 import dev.tidewater.api.SharedTable;
-import dev.tidewater.api.table.Row;
+import dev.tidewater.internal.table.Row;
 import java.util.List;
 
 /// Changes to one table that have been read, and are to take effect at a time which is not settled yet.

@@ -1,9 +1,9 @@
 package dev.tidewater.core.table;
 
 import dev.tidewater.api.ByteWriter;
-import dev.tidewater.api.table.Rows;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.wire.ByteReader;
+import dev.tidewater.internal.table.Rows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,5 @@
 package dev.tidewater.core.table;
 
-import dev.tidewater.api.table.DeclaredTable;
-import dev.tidewater.api.table.Row;
-import dev.tidewater.api.table.Rows;
 import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.log.AgreedClock;
 import dev.tidewater.core.log.Appender;
@@ -12,6 +9,9 @@ import dev.tidewater.core.log.Sighting;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.SetBack;
+import dev.tidewater.internal.table.DeclaredTable;
+import dev.tidewater.internal.table.Row;
+import dev.tidewater.internal.table.Rows;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,12 +1,12 @@
 package dev.tidewater.core.table;
 
 import dev.tidewater.api.TableView;
-import dev.tidewater.api.table.TableVersion;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.TrimmedException;
 import dev.tidewater.core.model.SetBack;
+import dev.tidewater.internal.table.TableVersion;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;

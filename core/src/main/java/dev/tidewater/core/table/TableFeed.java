@@ -1,9 +1,5 @@
 package dev.tidewater.core.table;
 
-import dev.tidewater.api.table.DeclaredTable;
-import dev.tidewater.api.table.Row;
-import dev.tidewater.api.table.Rows;
-import dev.tidewater.api.table.TableDraft;
 import dev.tidewater.core.bridge.OutsideReader;
 import dev.tidewater.core.bridge.PartitionCount;
 import dev.tidewater.core.bridge.TombstoneLife;
@@ -12,6 +8,10 @@ import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.progress.Gap;
+import dev.tidewater.internal.table.DeclaredTable;
+import dev.tidewater.internal.table.Row;
+import dev.tidewater.internal.table.Rows;
+import dev.tidewater.internal.table.TableDraft;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

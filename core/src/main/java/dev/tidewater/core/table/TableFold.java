@@ -1,10 +1,10 @@
 package dev.tidewater.core.table;
 
 import dev.tidewater.api.ByteWriter;
-import dev.tidewater.api.table.TableHistory;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.SetBack;
 import dev.tidewater.core.wire.ByteReader;
+import dev.tidewater.internal.table.TableHistory;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,16 +1,16 @@
 package dev.tidewater.core.table;
 
 import dev.tidewater.api.SharedTable;
-import dev.tidewater.api.table.DeclaredTable;
-import dev.tidewater.api.table.Rivals;
-import dev.tidewater.api.table.Row;
-import dev.tidewater.api.table.Rows;
-import dev.tidewater.api.table.TableDraft;
 import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.bridge.Leftovers;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.internal.table.DeclaredTable;
+import dev.tidewater.internal.table.Rivals;
+import dev.tidewater.internal.table.Row;
+import dev.tidewater.internal.table.Rows;
+import dev.tidewater.internal.table.TableDraft;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;

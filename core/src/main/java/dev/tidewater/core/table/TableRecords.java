@@ -3,11 +3,11 @@ package dev.tidewater.core.table;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.SharedTable;
-import dev.tidewater.api.table.TableDraft;
 import dev.tidewater.core.bridge.Leftovers;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Topic;
+import dev.tidewater.internal.table.TableDraft;
 import org.jspecify.annotations.Nullable;
 
 /// Turns the records of a table's topic into changes.

@@ -3,8 +3,8 @@ package dev.tidewater.core.table;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.tidewater.api.table.Rows;
-import dev.tidewater.api.table.TableVersion;
+import dev.tidewater.internal.table.Rows;
+import dev.tidewater.internal.table.TableVersion;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;

@@ -1,6 +1,6 @@
 package dev.tidewater.core.table;
 
-import dev.tidewater.api.table.Rows;
+import dev.tidewater.internal.table.Rows;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,10 +1,10 @@
 package dev.tidewater.core.table;
 
-import dev.tidewater.api.table.Row;
-import dev.tidewater.api.table.Rows;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.internal.table.Row;
+import dev.tidewater.internal.table.Rows;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;

@@ -1,8 +1,6 @@
 package dev.tidewater.core.translation;
 
 import dev.tidewater.api.ByteWriter;
-import dev.tidewater.api.graph.FixedWindows;
-import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.bin.AgendaFormat;
 import dev.tidewater.core.bin.CellNames;
@@ -18,6 +16,8 @@ import dev.tidewater.core.savepoint.BinCounts;
 import dev.tidewater.core.savepoint.Item;
 import dev.tidewater.core.savepoint.SavedStage;
 import dev.tidewater.core.wire.Origin;
+import dev.tidewater.internal.graph.FixedWindows;
+import dev.tidewater.internal.graph.Node;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,9 +1,5 @@
 package dev.tidewater.core.translation;
 
-import dev.tidewater.api.graph.Combination;
-import dev.tidewater.api.graph.Leap;
-import dev.tidewater.api.graph.Node;
-import dev.tidewater.api.graph.OwnTimers;
 import dev.tidewater.core.bin.Cover;
 import dev.tidewater.core.bin.Entries;
 import dev.tidewater.core.log.AgreedClock;
@@ -17,6 +13,10 @@ import dev.tidewater.core.savepoint.Exporter;
 import dev.tidewater.core.savepoint.Item;
 import dev.tidewater.core.wire.Block;
 import dev.tidewater.core.wire.Total;
+import dev.tidewater.internal.graph.Combination;
+import dev.tidewater.internal.graph.Leap;
+import dev.tidewater.internal.graph.Node;
+import dev.tidewater.internal.graph.OwnTimers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;

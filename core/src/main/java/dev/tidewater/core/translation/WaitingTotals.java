@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
-import dev.tidewater.api.graph.Combination;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.savepoint.Item;
 import dev.tidewater.core.wire.Total;
+import dev.tidewater.internal.graph.Combination;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;

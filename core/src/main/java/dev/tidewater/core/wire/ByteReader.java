@@ -1,8 +1,8 @@
 package dev.tidewater.core.wire;
 
 import dev.tidewater.api.ByteWriter;
-import dev.tidewater.api.graph.Varints;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.internal.graph.Varints;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;

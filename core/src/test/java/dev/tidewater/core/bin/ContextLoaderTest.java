@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Aggregate;
 import dev.tidewater.api.Codecs;
-import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.core.bin.OneBin.Event;
+import dev.tidewater.internal.graph.JobEnvironment;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codecs;
-import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.internal.graph.Envelope;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;

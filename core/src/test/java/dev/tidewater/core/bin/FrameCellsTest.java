@@ -2,9 +2,9 @@ package dev.tidewater.core.bin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.api.guard.Guard;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.state.BinState.Lookup;
+import dev.tidewater.internal.guard.Guard;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;

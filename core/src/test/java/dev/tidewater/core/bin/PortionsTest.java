@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codecs;
-import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.wire.ByteReader;
 import dev.tidewater.core.wire.ExchangeValue;
+import dev.tidewater.internal.graph.Envelope;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

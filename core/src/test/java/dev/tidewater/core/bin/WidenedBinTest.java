@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codecs;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.GraphChange;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.GraphChange;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Set;

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Reuse;
 import dev.tidewater.core.progress.Progress;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.Node;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -2,11 +2,11 @@ package dev.tidewater.core.coordinator;
 
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.Node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,6 @@ package dev.tidewater.core.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.coordinator.runtime.CoordinatorSettings;
 import dev.tidewater.core.coordinator.runtime.StuckPolicy;
 import dev.tidewater.core.coordinator.view.StatusView;
@@ -15,6 +14,7 @@ import dev.tidewater.core.log.MemoryLog;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Writer;
+import dev.tidewater.internal.guard.InputId;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

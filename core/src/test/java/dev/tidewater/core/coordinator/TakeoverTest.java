@@ -2,7 +2,6 @@ package dev.tidewater.core.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.frontier.Aggregator;
@@ -35,6 +34,7 @@ import dev.tidewater.core.state.CheckpointId;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.ExchangeTime;
 import dev.tidewater.core.wire.Signer;
+import dev.tidewater.internal.guard.InputId;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

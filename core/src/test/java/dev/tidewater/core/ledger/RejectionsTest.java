@@ -5,9 +5,9 @@ import static dev.tidewater.core.ledger.Script.B;
 import static dev.tidewater.core.ledger.Script.BIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.internal.guard.InputId;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;

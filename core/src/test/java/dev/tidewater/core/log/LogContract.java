@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.log.Log.Isolation;
+import dev.tidewater.internal.graph.Graph;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

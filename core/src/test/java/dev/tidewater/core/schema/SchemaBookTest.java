@@ -2,12 +2,12 @@ package dev.tidewater.core.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.api.registry.SchemaAwaited;
-import dev.tidewater.api.registry.SchemaText;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.schema.SchemaFact.GivenUp;
 import dev.tidewater.core.schema.SchemaFact.GivenUpAbove;
 import dev.tidewater.core.schema.SchemaFact.Known;
+import dev.tidewater.internal.registry.SchemaAwaited;
+import dev.tidewater.internal.registry.SchemaText;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.tidewater.core.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.api.table.Row;
+import dev.tidewater.internal.table.Row;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -6,14 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Codecs;
-import dev.tidewater.api.table.DeclaredTable;
-import dev.tidewater.api.table.Rows;
 import dev.tidewater.core.log.Cleanup;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;
+import dev.tidewater.internal.table.DeclaredTable;
+import dev.tidewater.internal.table.Rows;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;

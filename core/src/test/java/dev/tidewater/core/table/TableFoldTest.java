@@ -2,9 +2,9 @@ package dev.tidewater.core.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.api.table.Row;
-import dev.tidewater.api.table.Rows;
 import dev.tidewater.core.log.Slice;
+import dev.tidewater.internal.table.Row;
+import dev.tidewater.internal.table.Rows;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

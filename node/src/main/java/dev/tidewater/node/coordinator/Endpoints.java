@@ -6,7 +6,6 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toMap;
 
-import dev.tidewater.api.graph.GraphChange;
 import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
@@ -23,6 +22,7 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Sizes;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.plan.Daily;
+import dev.tidewater.internal.graph.GraphChange;
 import dev.tidewater.kafka.TopicTrimmer;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;

@@ -3,7 +3,7 @@ package dev.tidewater.node.job;
 import static java.lang.constant.ConstantDescs.CD_Object;
 
 import dev.tidewater.api.fields.TextMap;
-import dev.tidewater.api.graph.Rules;
+import dev.tidewater.internal.graph.Rules;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;

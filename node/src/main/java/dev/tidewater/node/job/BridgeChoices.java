@@ -1,8 +1,8 @@
 package dev.tidewater.node.job;
 
-import dev.tidewater.api.graph.Bridging;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.Node;
+import dev.tidewater.internal.graph.Bridging;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.Node;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.UserError;
 import java.util.stream.Stream;

@@ -3,8 +3,8 @@ package dev.tidewater.node.job;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.tidewater.api.Codecs;
-import dev.tidewater.api.graph.Rules;
-import dev.tidewater.api.guard.FormatLibraries;
+import dev.tidewater.internal.graph.Rules;
+import dev.tidewater.internal.guard.FormatLibraries;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.Modifier;
@@ -31,6 +31,7 @@ final class ClassHomes {
     }
 
     private static final String API = Codecs.class.getPackageName() + ".";
+    private static final String INTERNAL = "dev.tidewater.internal.";
     private static final List<String> CODECS = List.of(Codecs.class.getName(), API + "json.", API + "fields.");
 
     private final JarFile jar;
@@ -61,6 +62,9 @@ final class ClassHomes {
 
     Home of(String name) {
         String path = pathOf(name);
+        if (name.startsWith(INTERNAL) && engine.getResource(path) != null) {
+            return Home.ENGINE;
+        }
         if (name.startsWith(API) && engine.getResource(path) != null) {
             return hasOwnFormats && isOfCodecs(name, engine) ? Home.COPY : Home.ENGINE;
         }

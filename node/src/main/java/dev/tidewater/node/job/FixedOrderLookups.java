@@ -2,7 +2,7 @@ package dev.tidewater.node.job;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.RefusesNull;
+import dev.tidewater.internal.graph.RefusesNull;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

@@ -2,12 +2,12 @@ package dev.tidewater.node.job;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.logbook.OutputCount;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Restoration;
+import dev.tidewater.internal.graph.Graph;
 import dev.tidewater.state.savepoint.Savepoint;
 import dev.tidewater.state.savepoint.SavepointException;
 import dev.tidewater.state.store.CheckpointStore;

@@ -1,9 +1,9 @@
 package dev.tidewater.node.job;
 
-import dev.tidewater.api.graph.FormerJson;
-import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Restoration;
+import dev.tidewater.internal.graph.FormerJson;
+import dev.tidewater.internal.graph.JobEnvironment;
 import java.util.Objects;
 
 /// What a job's record says about the surroundings of its code. They are the same on every machine.

@@ -1,16 +1,16 @@
 package dev.tidewater.node.job;
 
-import dev.tidewater.api.graph.Bridging;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.JobEnvironment;
-import dev.tidewater.api.graph.Node;
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.log.LogGapException;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.schema.SchemaFact;
+import dev.tidewater.internal.graph.Bridging;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.JobEnvironment;
+import dev.tidewater.internal.graph.Node;
+import dev.tidewater.internal.graph.Rules;
 import dev.tidewater.kafka.Durability;
 import dev.tidewater.kafka.FenceSelfTest;
 import dev.tidewater.kafka.Fencing;

@@ -1,8 +1,8 @@
 package dev.tidewater.node.job;
 
-import dev.tidewater.api.registry.Schemas;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Topic;
+import dev.tidewater.internal.registry.Schemas;
 import dev.tidewater.kafka.FenceSelfTest;
 import dev.tidewater.kafka.TopicIdentity;
 import dev.tidewater.kafka.TopicSetup;

@@ -1,8 +1,8 @@
 package dev.tidewater.node.job;
 
-import dev.tidewater.api.graph.Wiring;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Topic;
+import dev.tidewater.internal.graph.Wiring;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.SourceLimits;
 import dev.tidewater.kafka.TopicIdentity;

@@ -1,6 +1,6 @@
 package dev.tidewater.node.job;
 
-import dev.tidewater.api.graph.Rules;
+import dev.tidewater.internal.graph.Rules;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

@@ -1,14 +1,14 @@
 package dev.tidewater.node.job;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.Wiring;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Migration;
 import dev.tidewater.core.model.Resizing;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.Wiring;
 import dev.tidewater.kafka.Durability;
 import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.KafkaConfig;

@@ -2,8 +2,6 @@ package dev.tidewater.node.job;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.model.Erasure;
 import dev.tidewater.core.model.JobSpec;
@@ -19,6 +17,8 @@ import dev.tidewater.core.restore.RestoreRefusedException;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.core.schema.SchemaBook;
 import dev.tidewater.core.schema.SchemaFact;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.Rules;
 import dev.tidewater.kafka.BlockingLog;
 import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.TopicIdentity;

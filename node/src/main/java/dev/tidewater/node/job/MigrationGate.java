@@ -1,10 +1,10 @@
 package dev.tidewater.node.job;
 
-import dev.tidewater.api.graph.JobEnvironment;
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.coordinator.cluster.ClusterState;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.internal.graph.JobEnvironment;
+import dev.tidewater.internal.graph.Rules;
 import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.KafkaLog;
 import dev.tidewater.kafka.Topics;

@@ -2,15 +2,15 @@ package dev.tidewater.node.job;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.JobEnvironment;
-import dev.tidewater.api.graph.JsonUses;
-import dev.tidewater.api.graph.Rules;
-import dev.tidewater.api.graph.StoredJson;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Migration;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.JobEnvironment;
+import dev.tidewater.internal.graph.JsonUses;
+import dev.tidewater.internal.graph.Rules;
+import dev.tidewater.internal.graph.StoredJson;
 import dev.tidewater.kafka.KafkaLog;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;

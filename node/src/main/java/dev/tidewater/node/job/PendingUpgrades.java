@@ -2,11 +2,11 @@ package dev.tidewater.node.job;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.coordinator.view.StatusView.UpgradesView;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.savepoint.SavedJob;
+import dev.tidewater.internal.graph.Graph;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.job.VersionStore.Recipe;
 import dev.tidewater.state.savepoint.Savepoint;

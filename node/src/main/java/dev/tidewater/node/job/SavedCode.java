@@ -1,14 +1,14 @@
 package dev.tidewater.node.job;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.GraphShape;
-import dev.tidewater.api.graph.Revivals;
-import dev.tidewater.api.graph.TableJoin;
 import dev.tidewater.core.coordinator.view.StatusView.UpgradesView;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.GraphShape;
+import dev.tidewater.internal.graph.Revivals;
+import dev.tidewater.internal.graph.TableJoin;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.schema.SavedSchemas;
 import dev.tidewater.state.savepoint.Savepoint;

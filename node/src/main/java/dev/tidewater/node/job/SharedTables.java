@@ -1,6 +1,5 @@
 package dev.tidewater.node.job;
 
-import dev.tidewater.api.table.DeclaredTable;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Layout;
@@ -11,6 +10,7 @@ import dev.tidewater.core.table.TableCut;
 import dev.tidewater.core.table.TableFold;
 import dev.tidewater.core.table.TableProgress;
 import dev.tidewater.core.table.TableUpdate;
+import dev.tidewater.internal.table.DeclaredTable;
 import dev.tidewater.kafka.BlockingLog;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.UserError;

@@ -1,7 +1,7 @@
 package dev.tidewater.node.job;
 
-import dev.tidewater.api.graph.Wiring;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.internal.graph.Wiring;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.TopicIdentity;
 import dev.tidewater.kafka.Topics;

@@ -2,12 +2,12 @@ package dev.tidewater.node.job;
 
 import static java.util.stream.Collectors.toMap;
 
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.Node;
-import dev.tidewater.api.table.DeclaredTable;
-import dev.tidewater.api.table.TableDraft;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.table.TableLoad;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.Node;
+import dev.tidewater.internal.table.DeclaredTable;
+import dev.tidewater.internal.table.TableDraft;
 import dev.tidewater.kafka.BlockingLog;
 import dev.tidewater.kafka.StartSearch;
 import dev.tidewater.kafka.TopicSetup;

@@ -2,13 +2,13 @@ package dev.tidewater.node.job;
 
 import static java.util.stream.Collectors.toSet;
 
-import dev.tidewater.api.graph.Adoption;
-import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.bridge.Leftovers;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.model.TopicNames;
+import dev.tidewater.internal.graph.Adoption;
+import dev.tidewater.internal.graph.Node;
 import dev.tidewater.kafka.BlockingLog;
 import dev.tidewater.kafka.FenceSelfTest;
 import dev.tidewater.kafka.Fencing;

@@ -3,7 +3,7 @@ package dev.tidewater.node.job;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_void;
 
-import dev.tidewater.api.guard.JobTraces;
+import dev.tidewater.internal.guard.JobTraces;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Opcode;

@@ -1,7 +1,7 @@
 package dev.tidewater.node.job;
 
-import dev.tidewater.api.graph.JobEnvironment;
-import dev.tidewater.api.graph.Rules;
+import dev.tidewater.internal.graph.JobEnvironment;
+import dev.tidewater.internal.graph.Rules;
 import org.jspecify.annotations.Nullable;
 
 /// Code that was loaded to learn the job's name, before it is known how the job is hosted. If it has to be loaded

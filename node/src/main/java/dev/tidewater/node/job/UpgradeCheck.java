@@ -1,16 +1,16 @@
 package dev.tidewater.node.job;
 
-import dev.tidewater.api.graph.ExpiringStates;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.GraphChange;
-import dev.tidewater.api.graph.GraphShape;
-import dev.tidewater.api.graph.JobCodecs;
-import dev.tidewater.api.graph.Revivals;
-import dev.tidewater.api.graph.Rules;
-import dev.tidewater.api.graph.StateHistory;
-import dev.tidewater.api.graph.StoredJson;
 import dev.tidewater.core.coordinator.view.StatusView.UpgradesView;
 import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.internal.graph.ExpiringStates;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.GraphChange;
+import dev.tidewater.internal.graph.GraphShape;
+import dev.tidewater.internal.graph.JobCodecs;
+import dev.tidewater.internal.graph.Revivals;
+import dev.tidewater.internal.graph.Rules;
+import dev.tidewater.internal.graph.StateHistory;
+import dev.tidewater.internal.graph.StoredJson;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.job.VersionStore.Predecessor;
 import dev.tidewater.node.job.VersionStore.Recipe;

@@ -1,7 +1,7 @@
 package dev.tidewater.node.migration;
 
 import dev.tidewater.api.Use;
-import dev.tidewater.api.graph.JsonUses;
+import dev.tidewater.internal.graph.JsonUses;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Field;

@@ -1,10 +1,10 @@
 package dev.tidewater.node.migration;
 
 import dev.tidewater.api.Form;
-import dev.tidewater.api.graph.CodecFlaws;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.GraphShape;
-import dev.tidewater.api.graph.Node;
+import dev.tidewater.internal.graph.CodecFlaws;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.GraphShape;
+import dev.tidewater.internal.graph.Node;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.job.OldJob;
 import java.util.LinkedHashSet;

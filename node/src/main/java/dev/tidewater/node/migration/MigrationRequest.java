@@ -1,6 +1,6 @@
 package dev.tidewater.node.migration;
 
-import dev.tidewater.api.graph.JobEnvironment;
+import dev.tidewater.internal.graph.JobEnvironment;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.job.JobRecord;
 import dev.tidewater.node.job.OldJob;

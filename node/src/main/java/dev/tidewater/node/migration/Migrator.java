@@ -1,6 +1,5 @@
 package dev.tidewater.node.migration;
 
-import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.log.Log;
@@ -13,6 +12,7 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Migration;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.worker.TrialReplay;
+import dev.tidewater.internal.graph.JobEnvironment;
 import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.KafkaLog;
 import dev.tidewater.kafka.SourceLimits;

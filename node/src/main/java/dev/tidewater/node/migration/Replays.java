@@ -2,8 +2,6 @@ package dev.tidewater.node.migration;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.JobEnvironment;
-import dev.tidewater.api.guard.Limits;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.LaneId;
@@ -11,6 +9,8 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.VersionLoader;
 import dev.tidewater.core.worker.TrialReplay;
+import dev.tidewater.internal.graph.JobEnvironment;
+import dev.tidewater.internal.guard.Limits;
 import dev.tidewater.kafka.KafkaLog;
 import dev.tidewater.node.config.UserError;
 import dev.tidewater.node.local.Directory;

@@ -9,9 +9,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.tidewater.api.registry.SchemaText;
-import dev.tidewater.api.registry.SinkSchema;
 import dev.tidewater.core.model.Json;
+import dev.tidewater.internal.registry.SchemaText;
+import dev.tidewater.internal.registry.SinkSchema;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;
 import java.net.URI;

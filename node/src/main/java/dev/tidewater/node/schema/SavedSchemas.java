@@ -1,10 +1,10 @@
 package dev.tidewater.node.schema;
 
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.schema.SchemaBook;
 import dev.tidewater.core.schema.SchemaFact;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.Node;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.config.UserError;

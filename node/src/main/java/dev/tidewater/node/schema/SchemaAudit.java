@@ -3,9 +3,9 @@ package dev.tidewater.node.schema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.tidewater.api.registry.SchemaText;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.schema.SchemaFact;
+import dev.tidewater.internal.registry.SchemaText;
 import java.io.UncheckedIOException;
 import java.util.Optional;
 

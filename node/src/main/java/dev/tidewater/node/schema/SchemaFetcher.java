@@ -1,9 +1,9 @@
 package dev.tidewater.node.schema;
 
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.schema.SchemaBook;
 import dev.tidewater.core.schema.SchemaFact;
 import dev.tidewater.core.schema.SchemaWant;
+import dev.tidewater.internal.graph.Graph;
 import dev.tidewater.node.Waits;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;

@@ -1,12 +1,12 @@
 package dev.tidewater.node.schema;
 
-import dev.tidewater.api.registry.Schemas;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Json;
 import dev.tidewater.core.schema.SchemaBook;
 import dev.tidewater.core.schema.SchemaFact;
+import dev.tidewater.internal.registry.Schemas;
 import dev.tidewater.kafka.BlockingLog;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.kafka.WriteOnceRecord;

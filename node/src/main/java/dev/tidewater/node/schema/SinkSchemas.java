@@ -1,11 +1,11 @@
 package dev.tidewater.node.schema;
 
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.registry.SchemaText;
-import dev.tidewater.api.registry.SinkSchema;
 import dev.tidewater.core.schema.SchemaBook;
 import dev.tidewater.core.schema.SchemaFact;
 import dev.tidewater.core.schema.SchemaWant;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.registry.SchemaText;
+import dev.tidewater.internal.registry.SinkSchema;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.node.config.Setting;

@@ -1,9 +1,9 @@
 package dev.tidewater.node.worker;
 
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.model.Erasure;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.VersionLoader;
+import dev.tidewater.internal.graph.Graph;
 import dev.tidewater.node.Retries;
 import dev.tidewater.node.job.VersionStore;
 import java.lang.ref.WeakReference;

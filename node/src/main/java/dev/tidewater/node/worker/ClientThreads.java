@@ -1,8 +1,8 @@
 package dev.tidewater.node.worker;
 
-import dev.tidewater.api.graph.CallMessage.Request;
-import dev.tidewater.api.graph.Callee;
 import dev.tidewater.core.calls.Attempts;
+import dev.tidewater.internal.graph.CallMessage.Request;
+import dev.tidewater.internal.graph.Callee;
 import java.time.Duration;
 import java.util.IdentityHashMap;
 import java.util.Queue;

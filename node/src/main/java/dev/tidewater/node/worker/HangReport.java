@@ -1,6 +1,5 @@
 package dev.tidewater.node.worker;
 
-import dev.tidewater.api.guard.Hang;
 import dev.tidewater.broker.Restart;
 import dev.tidewater.core.ledger.HungCall;
 import dev.tidewater.core.ledger.LedgerCodec;
@@ -9,6 +8,7 @@ import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.UsersText;
 import dev.tidewater.core.worker.Worker;
+import dev.tidewater.internal.guard.Hang;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.kafka.KafkaLog;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package dev.tidewater.node.worker;
 
-import dev.tidewater.api.guard.Guard;
+import dev.tidewater.internal.guard.Guard;
 import dev.tidewater.state.StateHost;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,6 +1,5 @@
 package dev.tidewater.node.worker;
 
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.adoption.SinkCopiers;
 import dev.tidewater.core.adoption.StagedReaders;
 import dev.tidewater.core.calls.Callers;
@@ -8,6 +7,7 @@ import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.AdoptedSink;
 import dev.tidewater.core.model.CallSite;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.internal.graph.Graph;
 import dev.tidewater.kafka.KafkaLog;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Retries;

@@ -2,10 +2,10 @@ package dev.tidewater.node.worker;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.guard.JobProcess;
 import dev.tidewater.broker.Restart;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.guard.JobProcess;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.RecordWatch;
 import dev.tidewater.node.config.Config;

@@ -1,11 +1,11 @@
 package dev.tidewater.node.worker;
 
-import dev.tidewater.api.guard.JobProcess;
-import dev.tidewater.api.guard.Limits;
 import dev.tidewater.broker.Restart;
 import dev.tidewater.core.model.Site;
 import dev.tidewater.core.model.VersionLoader;
 import dev.tidewater.core.worker.context.WorkerSettings;
+import dev.tidewater.internal.guard.JobProcess;
+import dev.tidewater.internal.guard.Limits;
 import dev.tidewater.kafka.KafkaConfig;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.Retries;

@@ -2,10 +2,10 @@ package dev.tidewater.node.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.api.graph.CallNames;
 import dev.tidewater.core.calls.CallProgress;
 import dev.tidewater.core.calls.CallProgress.Health;
 import dev.tidewater.core.model.CallSite;
+import dev.tidewater.internal.graph.CallNames;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.JobEnvironment;
-import dev.tidewater.api.graph.JsonUses;
-import dev.tidewater.api.graph.Node;
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.api.json.ShownJson;
 import dev.tidewater.core.model.Formats;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.JobEnvironment;
+import dev.tidewater.internal.graph.JsonUses;
+import dev.tidewater.internal.graph.Node;
+import dev.tidewater.internal.graph.Rules;
 import dev.tidewater.node.config.Config;
 import dev.tidewater.testing.KnownBug;
 import java.io.IOException;

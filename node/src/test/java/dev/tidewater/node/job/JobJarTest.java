@@ -3,12 +3,12 @@ package dev.tidewater.node.job;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.Node;
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.Node;
+import dev.tidewater.internal.graph.Rules;
 import dev.tidewater.kafka.Durability;
 import dev.tidewater.kafka.Fencing;
 import dev.tidewater.node.config.Config;
@@ -84,6 +84,22 @@ class JobJarTest {
 
         assertThat(ask(graph, RATES)).isEqualTo("GBP=5 GBP=5");
         assertThat(ask(graph, "absent.txt")).isEqualTo("none");
+    }
+
+    /// As a jar has that was shaded with the API. The engine could not run a graph of the jar's own classes.
+    @Test
+    void theJarsCopyOfAnInternalClassIsNotUsed() throws Exception {
+        String path = ClassHomes.pathOf(Rules.class.getName());
+        Path copy = dir.resolve("shaded").resolve(path);
+        Files.createDirectories(copy.getParent());
+        try (var bytes = Rules.class.getClassLoader().getResourceAsStream(path)) {
+            Files.copy(bytes, copy);
+        }
+        run("jar", "uf", jar.toString(), "-C", dir.resolve("shaded").toString(), ".");
+
+        ClassLoader loader = JobCode.load(config).job().getClass().getClassLoader();
+
+        assertThat(loader.loadClass(Rules.class.getName())).isSameAs(Rules.class);
     }
 
     @Test

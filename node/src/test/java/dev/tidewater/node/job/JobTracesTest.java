@@ -2,8 +2,8 @@ package dev.tidewater.node.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.api.graph.Rules;
-import dev.tidewater.api.guard.JobTraces;
+import dev.tidewater.internal.graph.Rules;
+import dev.tidewater.internal.guard.JobTraces;
 import dev.tidewater.testing.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;

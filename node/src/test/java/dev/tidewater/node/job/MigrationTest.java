@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.Job;
-import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.broker.LocalBrokers;
 import dev.tidewater.core.coordinator.cluster.ClusterRecord;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Json;
+import dev.tidewater.internal.graph.JobEnvironment;
 import dev.tidewater.kafka.KafkaLog;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.Cluster;

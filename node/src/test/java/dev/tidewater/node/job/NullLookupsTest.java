@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatNullPointerException;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.api.Use;
-import dev.tidewater.api.graph.Rules;
+import dev.tidewater.internal.graph.Rules;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;

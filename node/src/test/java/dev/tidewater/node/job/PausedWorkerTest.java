@@ -3,7 +3,6 @@ package dev.tidewater.node.job;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.broker.LocalBrokers;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.LaneLedger;
@@ -21,6 +20,7 @@ import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.internal.graph.JobEnvironment;
 import dev.tidewater.kafka.BlockingLog;
 import dev.tidewater.kafka.Durability;
 import dev.tidewater.kafka.KafkaLog;

@@ -3,11 +3,11 @@ package dev.tidewater.node.job;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.coordinator.view.StatusView.UpgradesView;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
+import dev.tidewater.internal.graph.Graph;
 import dev.tidewater.kafka.Durability;
 import dev.tidewater.kafka.Fencing;
 import dev.tidewater.node.config.Config;

@@ -2,13 +2,13 @@ package dev.tidewater.node.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.api.registry.SchemaText;
-import dev.tidewater.api.registry.Schemas;
 import dev.tidewater.broker.LocalBrokers;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.schema.SchemaFact;
 import dev.tidewater.core.schema.SchemaFact.GivenUp;
 import dev.tidewater.core.schema.SchemaFact.Known;
+import dev.tidewater.internal.registry.SchemaText;
+import dev.tidewater.internal.registry.Schemas;
 import dev.tidewater.kafka.Durability;
 import dev.tidewater.kafka.Fencing;
 import dev.tidewater.kafka.KafkaConfig;

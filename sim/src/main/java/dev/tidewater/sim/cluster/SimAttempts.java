@@ -2,9 +2,9 @@ package dev.tidewater.sim.cluster;
 
 import static dev.tidewater.sim.world.Scheduler.MS;
 
-import dev.tidewater.api.graph.CallMessage.Request;
-import dev.tidewater.api.graph.Callee;
 import dev.tidewater.core.calls.Attempts;
+import dev.tidewater.internal.graph.CallMessage.Request;
+import dev.tidewater.internal.graph.Callee;
 import dev.tidewater.sim.world.Actor;
 import dev.tidewater.sim.world.Dice;
 import java.util.function.Consumer;

@@ -3,10 +3,10 @@ package dev.tidewater.sim.cluster;
 import static dev.tidewater.sim.world.Scheduler.MS;
 import static dev.tidewater.sim.world.Scheduler.SECOND;
 
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.model.Erasure;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.VersionLoader;
+import dev.tidewater.internal.graph.Graph;
 import dev.tidewater.sim.workload.Editions;
 import dev.tidewater.sim.workload.SimErasures;
 import dev.tidewater.sim.world.Dice;

@@ -1,12 +1,12 @@
 package dev.tidewater.sim.cluster;
 
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.adoption.SinkCopiers;
 import dev.tidewater.core.adoption.StagedReaders;
 import dev.tidewater.core.calls.Callers;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.AdoptedSink;
 import dev.tidewater.core.model.CallSite;
+import dev.tidewater.internal.graph.Graph;
 import dev.tidewater.sim.log.Brokers;
 import dev.tidewater.sim.world.Actor;
 import dev.tidewater.sim.world.Machine;

@@ -1,12 +1,12 @@
 package dev.tidewater.sim.cluster;
 
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.ledger.LedgerCodec;
 import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.log.Appender;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Site;
+import dev.tidewater.internal.graph.Graph;
 import dev.tidewater.sim.state.Drive;
 import dev.tidewater.sim.world.Actor;
 import dev.tidewater.sim.world.Machine;

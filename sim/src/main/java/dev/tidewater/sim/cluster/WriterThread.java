@@ -1,7 +1,5 @@
 package dev.tidewater.sim.cluster;
 
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.guard.Guard;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.Link;
@@ -10,6 +8,8 @@ import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Writer;
 import dev.tidewater.core.state.StateBackend;
 import dev.tidewater.core.worker.Worker;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.guard.Guard;
 import dev.tidewater.sim.log.SimLog;
 import dev.tidewater.sim.world.Actor;
 import dev.tidewater.sim.world.Scheduler;

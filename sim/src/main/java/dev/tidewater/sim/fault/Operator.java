@@ -5,7 +5,6 @@ import static dev.tidewater.sim.world.Scheduler.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.Coordinator;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
@@ -17,6 +16,7 @@ import dev.tidewater.core.model.Json;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.plan.Daily;
 import dev.tidewater.core.plan.Plan;
+import dev.tidewater.internal.graph.Rules;
 import dev.tidewater.sim.cluster.Cluster;
 import dev.tidewater.sim.cluster.CoordinatorNode;
 import dev.tidewater.sim.cluster.WorkerNode;

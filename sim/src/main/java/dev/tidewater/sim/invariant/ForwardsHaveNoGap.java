@@ -1,9 +1,6 @@
 package dev.tidewater.sim.invariant;
 
 import dev.tidewater.api.Codecs;
-import dev.tidewater.api.graph.ChangePlace;
-import dev.tidewater.api.graph.Envelope;
-import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.BridgeShare;
@@ -13,6 +10,9 @@ import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;
+import dev.tidewater.internal.graph.ChangePlace;
+import dev.tidewater.internal.graph.Envelope;
+import dev.tidewater.internal.graph.Node;
 import dev.tidewater.sim.log.Brokers;
 import dev.tidewater.sim.log.Cleaner;
 import dev.tidewater.sim.log.SimPartition;

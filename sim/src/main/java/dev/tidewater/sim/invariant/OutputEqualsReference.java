@@ -1,9 +1,5 @@
 package dev.tidewater.sim.invariant;
 
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.table.Rows;
-import dev.tidewater.api.table.TableHistory;
-import dev.tidewater.api.table.TableVersion;
 import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.ledger.LedgerRecord;
@@ -19,6 +15,10 @@ import dev.tidewater.core.wire.ExchangeTime;
 import dev.tidewater.core.wire.FerryFence;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.table.Rows;
+import dev.tidewater.internal.table.TableHistory;
+import dev.tidewater.internal.table.TableVersion;
 import dev.tidewater.sim.log.Brokers;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.log.Stored.Payload;

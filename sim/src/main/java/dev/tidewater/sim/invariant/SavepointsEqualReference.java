@@ -2,9 +2,6 @@ package dev.tidewater.sim.invariant;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.FixedWindows;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.ledger.Share;
 import dev.tidewater.core.log.Slice;
@@ -20,6 +17,9 @@ import dev.tidewater.core.savepoint.SavedStage;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;
 import dev.tidewater.core.wire.SourceTime;
+import dev.tidewater.internal.graph.FixedWindows;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.Node;
 import dev.tidewater.sim.log.Stored;
 import dev.tidewater.sim.workload.Editions;
 import dev.tidewater.state.savepoint.Savepoint;

@@ -1,6 +1,5 @@
 package dev.tidewater.sim.invariant;
 
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
@@ -8,6 +7,7 @@ import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Signer;
+import dev.tidewater.internal.graph.Rules;
 import dev.tidewater.sim.log.Stored;
 import java.util.HashMap;
 import java.util.Map;

@@ -2,12 +2,12 @@ package dev.tidewater.sim.invariant;
 
 import static java.util.stream.Collectors.toSet;
 
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.wire.OutputPosition;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.Node;
 import dev.tidewater.sim.log.Brokers;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;

@@ -4,7 +4,6 @@ import static dev.tidewater.sim.world.Scheduler.MS;
 import static dev.tidewater.sim.world.Scheduler.SECOND;
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
@@ -17,6 +16,7 @@ import dev.tidewater.core.restore.Handover;
 import dev.tidewater.core.restore.Succession;
 import dev.tidewater.core.savepoint.SavepointRun;
 import dev.tidewater.core.table.TableCut;
+import dev.tidewater.internal.graph.Graph;
 import dev.tidewater.sim.cluster.World;
 import dev.tidewater.sim.log.SimFacts;
 import dev.tidewater.sim.log.SimPartition;

@@ -4,14 +4,14 @@ import static dev.tidewater.sim.world.Scheduler.MS;
 
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
-import dev.tidewater.api.registry.SchemaAwaited;
-import dev.tidewater.api.registry.SchemaSource;
-import dev.tidewater.api.registry.SchemaText;
-import dev.tidewater.api.registry.SinkSchema;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.schema.SchemaBook;
 import dev.tidewater.core.schema.SchemaFact;
 import dev.tidewater.core.schema.SchemaWant;
+import dev.tidewater.internal.registry.SchemaAwaited;
+import dev.tidewater.internal.registry.SchemaSource;
+import dev.tidewater.internal.registry.SchemaText;
+import dev.tidewater.internal.registry.SinkSchema;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Scheduler;
 import java.nio.ByteBuffer;

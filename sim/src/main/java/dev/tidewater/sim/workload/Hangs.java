@@ -1,7 +1,7 @@
 package dev.tidewater.sim.workload;
 
-import dev.tidewater.api.guard.Guard;
-import dev.tidewater.api.guard.Hang;
+import dev.tidewater.internal.guard.Guard;
+import dev.tidewater.internal.guard.Hang;
 import dev.tidewater.sim.world.Dice;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -14,7 +14,7 @@ import dev.tidewater.api.Params;
 import dev.tidewater.api.Received;
 import dev.tidewater.api.State;
 import dev.tidewater.api.ValueState;
-import dev.tidewater.api.graph.Graph;
+import dev.tidewater.internal.graph.Graph;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;

@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidewater.api.Flow;
 import dev.tidewater.api.Partitioning;
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.JobSpec;
@@ -16,6 +15,7 @@ import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.fleet.FleetJob;
+import dev.tidewater.internal.graph.Graph;
 import dev.tidewater.sim.cluster.World;
 import dev.tidewater.sim.log.SimPartition;
 import dev.tidewater.sim.log.Stored;

@@ -1,7 +1,7 @@
 package dev.tidewater.state.io;
 
-import dev.tidewater.api.guard.Guard;
 import dev.tidewater.core.base.Clock;
+import dev.tidewater.internal.guard.Guard;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 

@@ -1,10 +1,10 @@
 package dev.tidewater.state.savepoint;
 
 import dev.tidewater.api.ByteWriter;
-import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.savepoint.Item;
 import dev.tidewater.core.wire.ByteReader;
+import dev.tidewater.internal.graph.Envelope;
 import java.util.List;
 import java.util.function.ToLongFunction;
 

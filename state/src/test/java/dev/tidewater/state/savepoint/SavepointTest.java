@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.core.ledger.Share;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.LaneId;
@@ -12,6 +11,7 @@ import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.savepoint.Item;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.core.savepoint.SavedStage;
+import dev.tidewater.internal.graph.Envelope;
 import dev.tidewater.state.format.Checksums;
 import dev.tidewater.state.store.CheckpointStore;
 import java.io.IOException;

@@ -1,11 +1,11 @@
 package dev.tidewater.tools.bench;
 
 import dev.tidewater.api.Flow;
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.fleet.FleetJob;
+import dev.tidewater.internal.graph.Graph;
 import dev.tidewater.kafka.TopicSetup;
 import dev.tidewater.kafka.Topics;
 import dev.tidewater.node.config.Values;

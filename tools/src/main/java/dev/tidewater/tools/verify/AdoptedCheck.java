@@ -3,13 +3,13 @@ package dev.tidewater.tools.verify;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.Headers;
-import dev.tidewater.api.graph.Adoption;
 import dev.tidewater.core.adoption.CopyHeader;
 import dev.tidewater.core.adoption.CopyState;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.TrimmedException;
 import dev.tidewater.core.model.AdoptedSink;
 import dev.tidewater.core.wire.OutputPosition;
+import dev.tidewater.internal.graph.Adoption;
 import dev.tidewater.node.Waits;
 import java.time.Duration;
 import java.util.ArrayList;

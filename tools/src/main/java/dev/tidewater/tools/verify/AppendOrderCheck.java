@@ -1,7 +1,7 @@
 package dev.tidewater.tools.verify;
 
-import dev.tidewater.api.graph.TableJoin;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.internal.graph.TableJoin;
 import java.util.ArrayDeque;
 import java.util.NavigableSet;
 import java.util.Queue;

@@ -2,14 +2,14 @@ package dev.tidewater.tools.verify;
 
 import dev.tidewater.api.BridgeTime;
 import dev.tidewater.api.BridgeTime.OwnTimestamps;
-import dev.tidewater.api.graph.Bridging;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.bridge.TableStamps;
 import dev.tidewater.core.log.Log;
 import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.Origin;
+import dev.tidewater.internal.graph.Bridging;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.Node;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Set;

@@ -2,8 +2,6 @@ package dev.tidewater.tools.verify;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.ChangePlace;
-import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.core.bridge.TableStamps;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
@@ -15,6 +13,8 @@ import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.FerryFence;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.SourceTime;
+import dev.tidewater.internal.graph.ChangePlace;
+import dev.tidewater.internal.graph.Envelope;
 import dev.tidewater.tools.verify.Finding.Kind;
 import java.util.HashMap;
 import java.util.List;

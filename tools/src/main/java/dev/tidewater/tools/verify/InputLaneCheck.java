@@ -1,7 +1,6 @@
 package dev.tidewater.tools.verify;
 
 import dev.tidewater.api.Partitioning;
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.bridge.Copies;
 import dev.tidewater.core.bridge.Leftovers;
 import dev.tidewater.core.input.FormerRecords;
@@ -19,6 +18,7 @@ import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.FerryFence;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.SourceTime;
+import dev.tidewater.internal.graph.Graph;
 import dev.tidewater.testkit.Input;
 import dev.tidewater.testkit.Lane;
 import dev.tidewater.testkit.LaneStamps;

@@ -1,9 +1,9 @@
 package dev.tidewater.tools.verify;
 
 import dev.tidewater.api.Headers;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.log.Partition;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.Node;
 import dev.tidewater.testkit.Input;
 import dev.tidewater.testkit.Lane;
 import dev.tidewater.testkit.SourceLane;

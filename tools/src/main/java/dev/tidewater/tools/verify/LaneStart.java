@@ -1,13 +1,13 @@
 package dev.tidewater.tools.verify;
 
 import dev.tidewater.api.ByteWriter;
-import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.bin.CellNames;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.internal.graph.Node;
 import dev.tidewater.state.offline.CheckpointReader;
 import dev.tidewater.state.store.CheckpointStore;
 import dev.tidewater.testkit.EarlierState;

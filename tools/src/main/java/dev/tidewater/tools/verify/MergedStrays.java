@@ -1,6 +1,5 @@
 package dev.tidewater.tools.verify;
 
-import dev.tidewater.api.graph.PartitionKeys;
 import dev.tidewater.core.bridge.Copies;
 import dev.tidewater.core.bridge.FormerRejects;
 import dev.tidewater.core.bridge.PartitionKeyed;
@@ -11,6 +10,7 @@ import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Reuse;
+import dev.tidewater.internal.graph.PartitionKeys;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.apache.kafka.clients.consumer.ConsumerRecord;

@@ -1,11 +1,11 @@
 package dev.tidewater.tools.verify;
 
-import dev.tidewater.api.table.TableHistory;
-import dev.tidewater.api.table.TableVersion;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.log.TrimmedException;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.table.TableFold;
+import dev.tidewater.internal.table.TableHistory;
+import dev.tidewater.internal.table.TableVersion;
 import dev.tidewater.node.config.UserError;
 import java.time.Duration;
 import java.time.Instant;

@@ -2,8 +2,6 @@ package dev.tidewater.tools.verify;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.Share;
 import dev.tidewater.core.model.JobVersion;
@@ -16,6 +14,8 @@ import dev.tidewater.core.model.SourceOrder;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.savepoint.Item;
 import dev.tidewater.core.savepoint.SavedStage;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.Node;
 import dev.tidewater.state.savepoint.Savepoint;
 import dev.tidewater.testkit.Input;
 import dev.tidewater.testkit.Lane;
@@ -178,7 +178,7 @@ final class SavedStart {
         }
     }
 
-    /// The reference keeps a window as [dev.tidewater.api.graph.FixedWindows] does by itself.
+    /// The reference keeps a window as [dev.tidewater.internal.graph.FixedWindows] does by itself.
     private void show(Item item, StateVisitor state) {
         byte[] key = item.key().toArray();
         switch (item) {

@@ -1,13 +1,13 @@
 package dev.tidewater.tools.verify;
 
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.guard.InputId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

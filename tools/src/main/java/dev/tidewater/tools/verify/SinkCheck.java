@@ -1,7 +1,6 @@
 package dev.tidewater.tools.verify;
 
 import dev.tidewater.api.Headers;
-import dev.tidewater.api.graph.Outgoing;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.Mark;
 import dev.tidewater.core.log.Partition;
@@ -10,6 +9,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.wire.OutputPosition;
+import dev.tidewater.internal.graph.Outgoing;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;

@@ -2,15 +2,15 @@ package dev.tidewater.tools.verify;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.table.DeclaredTable;
-import dev.tidewater.api.table.Row;
-import dev.tidewater.api.table.Rows;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.table.TableFold;
 import dev.tidewater.core.table.TableProgress;
 import dev.tidewater.core.table.TableState;
+import dev.tidewater.internal.table.DeclaredTable;
+import dev.tidewater.internal.table.Row;
+import dev.tidewater.internal.table.Rows;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayDeque;

@@ -2,7 +2,6 @@ package dev.tidewater.tools.verify;
 
 import static java.util.stream.Collectors.toMap;
 
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.logbook.Logbook;
 import dev.tidewater.core.model.Erasure;
@@ -11,6 +10,7 @@ import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.internal.graph.Graph;
 import dev.tidewater.state.savepoint.Savepoint;
 import dev.tidewater.state.store.CheckpointStore;
 import dev.tidewater.tools.Shard;

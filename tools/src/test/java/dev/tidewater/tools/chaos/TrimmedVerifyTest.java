@@ -3,8 +3,8 @@ package dev.tidewater.tools.chaos;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.Partitioning;
-import dev.tidewater.api.graph.JobEnvironment;
 import dev.tidewater.fleet.FleetJob;
+import dev.tidewater.internal.graph.JobEnvironment;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.tools.verify.VerifyCommand;
 import java.io.PrintWriter;

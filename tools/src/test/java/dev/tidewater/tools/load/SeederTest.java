@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Flow;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.Node;
 import dev.tidewater.core.bin.CellNames;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
@@ -14,6 +12,8 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.fleet.FleetJob;
 import dev.tidewater.fleet.LearnedState;
 import dev.tidewater.fleet.proto.Score;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.Node;
 import dev.tidewater.node.Cluster;
 import dev.tidewater.node.config.Setting;
 import dev.tidewater.node.job.JobCreation;

@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidewater.api.ByteWriter;
-import dev.tidewater.api.graph.ChangePlace;
-import dev.tidewater.api.graph.Envelope;
 import dev.tidewater.core.log.Header;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
@@ -17,6 +15,8 @@ import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.Origin.Timing;
 import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.core.wire.Signer;
+import dev.tidewater.internal.graph.ChangePlace;
+import dev.tidewater.internal.graph.Envelope;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;

@@ -2,7 +2,6 @@ package dev.tidewater.tools.verify;
 
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.api.Flow;
-import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Cut;
@@ -25,6 +24,7 @@ import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.core.wire.Signer;
 import dev.tidewater.fleet.FleetJob;
+import dev.tidewater.internal.guard.InputId;
 import dev.tidewater.testkit.Decisions;
 import dev.tidewater.testkit.Input;
 import dev.tidewater.testkit.Lane;

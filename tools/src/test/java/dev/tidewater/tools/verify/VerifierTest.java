@@ -4,7 +4,6 @@ import static dev.tidewater.tools.verify.FinishedRun.CUT_MS;
 import static dev.tidewater.tools.verify.FinishedRun.position;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.model.Formats;
@@ -13,6 +12,7 @@ import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Topic;
 import dev.tidewater.core.wire.Origin;
 import dev.tidewater.core.wire.OutputPosition;
+import dev.tidewater.internal.graph.Graph;
 import dev.tidewater.testkit.Lane;
 import dev.tidewater.testkit.Output;
 import dev.tidewater.tools.Shard;

@@ -1,6 +1,5 @@
 package dev.tidewater.core.coordinator.lanes;
 
-import dev.tidewater.api.guard.Hang;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
 import dev.tidewater.core.coordinator.runtime.StuckPolicy;
 import dev.tidewater.core.coordinator.view.StuckView;
@@ -10,6 +9,7 @@ import dev.tidewater.core.ledger.StuckInput;
 import dev.tidewater.core.ledger.StuckInput.Phase;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
+import dev.tidewater.internal.guard.Hang;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;

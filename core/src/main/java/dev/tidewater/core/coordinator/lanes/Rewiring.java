@@ -9,8 +9,8 @@ import dev.tidewater.core.model.Layout;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
-/// A leader's part in bringing the cluster to a later [dev.tidewater.api.graph.Wiring]. Every writer starts again for
-/// that and loads its bins from their checkpoints, so the leader first has the old ones renewed.
+/// A leader's part in bringing the cluster to a later [dev.tidewater.internal.graph.Wiring]. Every writer starts again
+/// for that and loads its bins from their checkpoints, so the leader first has the old ones renewed.
 ///
 /// Coordinators start their processes again. The standbys go first, so that the job has a leader meanwhile.
 public final class Rewiring {

@@ -1,7 +1,5 @@
 package dev.tidewater.core.coordinator.lanes;
 
-import dev.tidewater.api.graph.GraphChange;
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.cluster.ClusterLedger;
 import dev.tidewater.core.coordinator.cluster.ClusterRecord;
@@ -18,6 +16,8 @@ import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.VersionSpan;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Signer;
+import dev.tidewater.internal.graph.GraphChange;
+import dev.tidewater.internal.graph.Rules;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;

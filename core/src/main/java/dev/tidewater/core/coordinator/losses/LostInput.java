@@ -1,6 +1,5 @@
 package dev.tidewater.core.coordinator.losses;
 
-import dev.tidewater.api.graph.PartitionKeys;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.log.Landmark;
 import dev.tidewater.core.log.Partition;
@@ -9,6 +8,7 @@ import dev.tidewater.core.logbook.RestorePoint;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.LaneLogs;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.internal.graph.PartitionKeys;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

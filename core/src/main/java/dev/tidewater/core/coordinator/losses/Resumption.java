@@ -1,6 +1,5 @@
 package dev.tidewater.core.coordinator.losses;
 
-import dev.tidewater.api.graph.Bridging;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.Footing;
@@ -22,6 +21,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.SetBack;
 import dev.tidewater.core.model.Sizes;
 import dev.tidewater.core.model.Stage;
+import dev.tidewater.internal.graph.Bridging;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

@@ -1,6 +1,5 @@
 package dev.tidewater.core.coordinator.losses;
 
-import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.coordinator.lanes.Lane;
 import dev.tidewater.core.ledger.Footing;
 import dev.tidewater.core.ledger.Rejection;
@@ -11,6 +10,7 @@ import dev.tidewater.core.logbook.Seal;
 import dev.tidewater.core.model.Channel;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Takeover;
+import dev.tidewater.internal.guard.InputId;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;

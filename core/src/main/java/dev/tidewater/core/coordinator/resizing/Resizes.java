@@ -3,7 +3,6 @@ package dev.tidewater.core.coordinator.resizing;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNullElseGet;
 
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.coordinator.cluster.ClusterLedger;
 import dev.tidewater.core.coordinator.cluster.ClusterRecord;
 import dev.tidewater.core.coordinator.cluster.RefusedException;
@@ -33,6 +32,7 @@ import dev.tidewater.core.resize.ResizeBoard;
 import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.core.resize.ResizeRun.State;
 import dev.tidewater.core.savepoint.SavepointRun;
+import dev.tidewater.internal.graph.Rules;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

@@ -2,7 +2,6 @@ package dev.tidewater.core.coordinator.savepoints;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.base.Clock;
 import dev.tidewater.core.coordinator.cluster.ClusterLedger;
 import dev.tidewater.core.coordinator.cluster.ClusterRecord;
@@ -24,6 +23,7 @@ import dev.tidewater.core.savepoint.LandmarkSurvey;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.core.savepoint.SavepointRun;
 import dev.tidewater.core.savepoint.SavepointRun.State;
+import dev.tidewater.internal.graph.Rules;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

@@ -2,7 +2,6 @@ package dev.tidewater.core.coordinator.savepoints;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.bridge.Ferries;
 import dev.tidewater.core.coordinator.cluster.SavepointBook;
@@ -27,6 +26,7 @@ import dev.tidewater.core.progress.Salvage;
 import dev.tidewater.core.savepoint.LandmarkSurvey;
 import dev.tidewater.core.savepoint.SavedJob;
 import dev.tidewater.core.savepoint.SavedStage;
+import dev.tidewater.internal.graph.Rules;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;

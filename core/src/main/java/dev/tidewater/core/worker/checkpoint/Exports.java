@@ -2,7 +2,6 @@ package dev.tidewater.core.worker.checkpoint;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.ledger.LedgerRecord;
@@ -18,6 +17,7 @@ import dev.tidewater.core.translation.ItemTranslator;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.cursor.Cursor;
 import dev.tidewater.core.worker.cursor.Cursors;
+import dev.tidewater.internal.graph.Graph;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

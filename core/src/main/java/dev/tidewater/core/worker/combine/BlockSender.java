@@ -3,14 +3,14 @@ package dev.tidewater.core.worker.combine;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidewater.api.ByteWriter;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.Subtotals;
 import dev.tidewater.core.bin.Output;
 import dev.tidewater.core.log.Slice;
 import dev.tidewater.core.wire.Block;
 import dev.tidewater.core.wire.ExchangeValue;
 import dev.tidewater.core.wire.Total;
 import dev.tidewater.core.worker.output.Outlet;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.Subtotals;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;

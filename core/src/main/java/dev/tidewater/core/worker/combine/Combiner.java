@@ -1,8 +1,5 @@
 package dev.tidewater.core.worker.combine;
 
-import dev.tidewater.api.graph.Combination;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.guard.Hang;
 import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bin.Output;
@@ -28,6 +25,9 @@ import dev.tidewater.core.worker.output.Interceptor;
 import dev.tidewater.core.worker.output.Outlet;
 import dev.tidewater.core.worker.output.OutputBudget;
 import dev.tidewater.core.worker.schedule.Share;
+import dev.tidewater.internal.graph.Combination;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.guard.Hang;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.tidewater.core.worker.combine;
 
-import dev.tidewater.api.graph.Combination;
-import dev.tidewater.api.graph.JobEnvironment;
-import dev.tidewater.api.guard.Guard;
+import dev.tidewater.internal.graph.Combination;
+import dev.tidewater.internal.graph.JobEnvironment;
+import dev.tidewater.internal.guard.Guard;
 
 /// How one version of the job adds up an exchange's values.
 final class Recipe {

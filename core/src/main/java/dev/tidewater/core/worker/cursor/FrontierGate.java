@@ -2,7 +2,6 @@ package dev.tidewater.core.worker.cursor;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.input.InputRecord;
 import dev.tidewater.core.input.LaneInput;
 import dev.tidewater.core.log.Landmark;
@@ -11,6 +10,7 @@ import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.internal.graph.Rules;
 import org.jspecify.annotations.Nullable;
 
 /// Lets the events of a lane that waits stay in the log until a frontier has passed them, and then run from there.

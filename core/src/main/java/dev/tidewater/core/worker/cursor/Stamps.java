@@ -1,6 +1,5 @@
 package dev.tidewater.core.worker.cursor;
 
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.input.LaneInput;
 import dev.tidewater.core.ledger.Rewinds;
 import dev.tidewater.core.ledger.Rollback;
@@ -15,6 +14,7 @@ import dev.tidewater.core.model.Splice;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.schedule.Quantum;
+import dev.tidewater.internal.graph.Rules;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;

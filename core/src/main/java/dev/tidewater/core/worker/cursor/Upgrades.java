@@ -1,10 +1,10 @@
 package dev.tidewater.core.worker.cursor;
 
-import dev.tidewater.api.graph.Graph;
 import dev.tidewater.core.input.LaneInput;
 import dev.tidewater.core.ledger.Announcements;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.internal.graph.Graph;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,6 @@
 package dev.tidewater.core.worker.lane;
 
 import dev.tidewater.api.BridgeTime;
-import dev.tidewater.api.graph.Bridging;
-import dev.tidewater.api.graph.Envelope;
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.bridge.Ferry;
 import dev.tidewater.core.bridge.FerryRehearsal;
@@ -24,6 +20,10 @@ import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.holding.Holding;
 import dev.tidewater.core.worker.output.AckBarrier;
 import dev.tidewater.core.worker.output.Outlet;
+import dev.tidewater.internal.graph.Bridging;
+import dev.tidewater.internal.graph.Envelope;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.Rules;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;

@@ -1,6 +1,5 @@
 package dev.tidewater.core.worker.lane;
 
-import dev.tidewater.api.guard.Hang;
 import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bridge.SizeLimit;
@@ -48,6 +47,7 @@ import dev.tidewater.core.worker.reject.Rejecter;
 import dev.tidewater.core.worker.tenure.Ceasing;
 import dev.tidewater.core.worker.tenure.LaneHoldings;
 import dev.tidewater.core.worker.tenure.Tenures;
+import dev.tidewater.internal.guard.Hang;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

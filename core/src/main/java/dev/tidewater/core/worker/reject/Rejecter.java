@@ -1,8 +1,5 @@
 package dev.tidewater.core.worker.reject;
 
-import dev.tidewater.api.guard.Failure;
-import dev.tidewater.api.guard.Hang;
-import dev.tidewater.api.guard.InputId;
 import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.bin.BinRunner;
 import dev.tidewater.core.bin.Suspect;
@@ -24,6 +21,9 @@ import dev.tidewater.core.worker.cursor.Cursors;
 import dev.tidewater.core.worker.holding.Holding;
 import dev.tidewater.core.worker.holding.Ownership;
 import dev.tidewater.core.worker.tenure.LaneHoldings;
+import dev.tidewater.internal.guard.Failure;
+import dev.tidewater.internal.guard.Hang;
+import dev.tidewater.internal.guard.InputId;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package dev.tidewater.core.worker.reject;
 
-import dev.tidewater.api.guard.Hang;
 import dev.tidewater.core.bin.Bin;
 import dev.tidewater.core.bin.Suspect;
 import dev.tidewater.core.bin.Suspects;
@@ -9,6 +8,7 @@ import dev.tidewater.core.ledger.Rejection;
 import dev.tidewater.core.ledger.StuckInputs;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.worker.context.WriterContext;
+import dev.tidewater.internal.guard.Hang;
 import org.jspecify.annotations.Nullable;
 
 /// Translates between a lane's [Suspects] and what its ledger records about them.

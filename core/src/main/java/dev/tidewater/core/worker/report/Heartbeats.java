@@ -1,7 +1,5 @@
 package dev.tidewater.core.worker.report;
 
-import dev.tidewater.api.graph.Graph;
-import dev.tidewater.api.graph.HiddenFields;
 import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.log.DeadReplica;
 import dev.tidewater.core.message.CoordinatorMessage;
@@ -12,6 +10,8 @@ import dev.tidewater.core.model.Formats;
 import dev.tidewater.core.model.Site;
 import dev.tidewater.core.worker.context.WriterContext;
 import dev.tidewater.core.worker.lane.LaneWorker;
+import dev.tidewater.internal.graph.Graph;
+import dev.tidewater.internal.graph.HiddenFields;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

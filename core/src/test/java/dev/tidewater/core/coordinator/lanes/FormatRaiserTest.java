@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidewater.api.graph.Rules;
 import dev.tidewater.core.coordinator.Fixtures;
 import dev.tidewater.core.coordinator.Rig;
 import dev.tidewater.core.coordinator.StubWriter;
@@ -21,6 +20,7 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.wire.Control;
 import dev.tidewater.core.wire.Signer;
+import dev.tidewater.internal.graph.Rules;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;

@@ -1,6 +1,0 @@
-/// Keeps one input's job code from taking its thread or its process with it. The engine and the reference run share
-/// this package. Jobs do not use it.
-@NullMarked
-package dev.tidewater.api.guard;
-
-import org.jspecify.annotations.NullMarked;
