@@ -4,6 +4,7 @@ package dev.tidewater.tools.bench;
 enum Disturbance {
     DRAIN(false),
     REBALANCE(false),
+    DRAIN_AND_RETURN(false),
     MOVE_FERRY(false),
     MOVE_BESIDE_PAUSED(true),
     MOVE_BESIDE_SLOW(true),

@@ -93,9 +93,9 @@ final class Disturber {
     Map<String, Double> apply(Disturbance disturbance) {
         switch (disturbance) {
             case DRAIN -> drain();
-            case REBALANCE -> {
-                operator.rebalance(Start.NOW);
-                await("the rebalance", status -> status.movesPending() == 0);
+            case REBALANCE -> rebalance();
+            case DRAIN_AND_RETURN -> {
+                return drainAndReturn();
             }
             case MOVE_FERRY -> moveFerry();
             case MOVE_BESIDE_PAUSED -> {
@@ -208,6 +208,26 @@ final class Disturber {
         }
         operator.drain(victim);
         await("the drain", status -> status.running() && victim(status).bins() == 0);
+    }
+
+    private void rebalance() {
+        operator.rebalance(Start.NOW);
+        await("the rebalance", status -> status.movesPending() == 0);
+    }
+
+    private Map<String, Double> drainAndReturn() {
+        long startNs = System.nanoTime();
+        drain();
+        long drainedNs = System.nanoTime();
+        await("warm standbys", status -> status.movesPending() == 0 && status.binsWithoutStandby() == 0);
+        long returnNs = System.nanoTime();
+        operator.undrain(victim);
+        rebalance();
+        return Map.of(
+                "drained_s", (drainedNs - startNs) / 1e9,
+                "protected_s", (returnNs - startNs) / 1e9,
+                "rebalanced_s", (System.nanoTime() - returnNs) / 1e9,
+                "returned_bins", (double) victim(operator.status()).bins());
     }
 
     /// The writers that owned bins when their workers were killed.
