@@ -26,7 +26,7 @@ every run, the failed ones too, and what was not checked. Two findings bear on u
 ## One fault at a time
 
 This is `chaos --seed 70924 --faults 20 --at-once 1` with `--only` these kinds, at the same commit. The whole cluster was on one VM of eight cores, with little state.
-The samples are small. [Performance](../docs/performance.md#failures) has takeovers at full load.
+The samples are small. [The earlier figures](earlier-figures.md#failures) have takeovers at full load.
 
 | Fault | Samples | Longest wait for a score: median, worst |
 |---|--:|---|

@@ -8,7 +8,7 @@ Full density is 15 GB and 5,000 events/s a worker. This entry keeps the runs and
 |---|---|---|
 | Files, after some days | About 1.6 times the live state, and as much again for standbys | Five simulated days |
 | Indexes | 0.65% of the files, off the heap beyond 16 MiB | Their format |
-| Checkpoints | See [C1](../docs/performance.md#cost-and-scale) | |
+| Checkpoints | See [C1](earlier-figures.md#cost-and-scale) | |
 | The leader's sweeps of 6 TB | Each lane every five minutes: 27 requests and 71 MB a second, and 0.1 cores | 572,000 sparse files, with S3's delays added |
 
 A bin without a standby resumes at the store's rate of small requests. Eight workers that all started with empty disks under full load, on a store that gave them
@@ -46,7 +46,7 @@ The two have not been run together.
 | Brokers | 100 of four cores | Half busy, and each receives 10 MB/s. With 8 in place of 13, 52 workers had a p99 of 63 ms |
 | A day of Kafka's logs, three replicas | Up to 88 TB | The same 10 MB/s. Sinks are kept for a week unless you change that |
 | Coordinators | 2 of four cores and 4 GiB of heap | The leader's 1.4 cores |
-| The store | 21 TB, taking 350 MB/s | Files of 1.6 times the state, 2.2 times those for restore points, and [C1](../docs/performance.md#cost-and-scale) |
+| The store | 21 TB, taking 350 MB/s | Files of 1.6 times the state, 2.2 times those for restore points, and [C1](earlier-figures.md#cost-and-scale) |
 
 | On S3, at $5 for a million writes or listings and $0.40 for a million reads | A second | A month |
 |---|--:|--:|
