@@ -3,6 +3,7 @@ package dev.tidewater.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.tidewater.testing.KnownBug;
 import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.HashMap;
@@ -88,6 +89,16 @@ class AvroTextsTest {
                 .isEqualTo(Codecs.encode(codec, Kept.of(new HashMap<>(given))));
         assertThat(Codecs.encode(codec, Kept.of(Erasure.erase(prices("Utf8", Map.of())))))
                 .isEqualTo(Codecs.encode(codec, Kept.of(new HashMap<>())));
+    }
+
+    @Test
+    @KnownBug(id = "plug-3", failsWith = "the price in the copy")
+    void soDoesAMapThatAvroHasCopied() {
+        GenericRecord copy = new GenericRecordBuilder((GenericData.Record) menu("Utf8", Map.of("tea", 7L))).build();
+
+        assertThat(Erasure.<Map<Object, Long>>erase(copy.get("prices")).get("tea"))
+                .as("the price in the copy")
+                .isEqualTo(7);
     }
 
     @Test
