@@ -10,3 +10,4 @@
 - **Weighed again in 0.7.0.** Reading all keys as `String` would mend this lookup, and break that of a `Utf8` in the same copy. Refusing each map without `avro.java.string` would refuse most schemas. `aCopyFindsAStringIfTheSchemaAsksForThose` shows that this property is a remedy.
 - **Ended in 0.7.0.** From rules 7 the loader has `deepCopy` return a `TextMap`, which serves copies and defaults alike. The fear that tests would differ from the cluster weighs little:
   a test with the stock library finds no `String` in such a map, and whatever its author does about that works on the cluster too. Each copied map is copied once more. `HostingTest` asks a copy and a default, under rules 6 and 7.
+  `AvroTextsTest.soDoesAMapThatAvroHasCopied` pins that difference in tests as a known bug.
