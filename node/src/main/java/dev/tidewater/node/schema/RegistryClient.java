@@ -158,7 +158,8 @@ final class RegistryClient implements AutoCloseable {
         if (answer.status() == HTTP_NOT_FOUND && code / 100 == HTTP_NOT_FOUND) {
             return Optional.empty();
         }
-        throw refusal(address, answer, code != 0);
+        // Apicurio gives some of its refusals the code 0.
+        throw refusal(address, answer, answer.body().has("error_code"));
     }
 
     /// The text that comes with a refused login is left out, since it may quote that.
@@ -174,7 +175,7 @@ final class RegistryClient implements AutoCloseable {
                                 .formatted(
                                         url,
                                         status,
-                                        answer.body().path("message").asText()),
+                                        answer.body().path("message").asText().replaceFirst("\\.$", "")),
                         status < HTTP_INTERNAL_ERROR)
                 : new RegistryException("%s answers HTTP %d, and not as a registry does".formatted(url, status), false);
     }

@@ -71,6 +71,7 @@ class RegistryClientTest {
             200 | <html>Log in</html>                           | not as a registry does
             200 | {}                                            | has no schema
             302 | {}                                            | HTTP 302
+            409 | {"error_code":0,"message":"Incompatible"}     | HTTP 409: Incompatible
             500 | {"error_code":50001,"message":"No\\u001bstore"} | No?store
             """)
     void onlyTheRegistrysOwnAnswerDeniesAnId(int status, String body, String phrase) throws Exception {
