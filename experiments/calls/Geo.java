@@ -4,7 +4,7 @@ import java.net.URI;
 import java.net.http.*;
 import java.time.Duration;
 
-/** Looks up each record of "in" at an HTTP service, and writes "NUMBER OUTCOME" to the topic that `out` names. */
+/** Looks up each record of "in" at an HTTP service, and writes "NUMBER OUTCOME" to the topic that `out` names. With no `url`, it only waits. */
 public final class Geo implements Job {
     public record Address(long number, long serial) {}
 
@@ -17,6 +17,10 @@ public final class Geo implements Job {
         }
 
         public Address call(String number, String id) throws Exception {
+            if (url.isEmpty()) {
+                Thread.sleep(10);
+                return new Address(Long.parseLong(number), ~Long.parseLong(number));
+            }
             var request = HttpRequest.newBuilder(URI.create(url + "/" + number)).header("Idempotency-Key", id).build();
             var response = http.send(request, HttpResponse.BodyHandlers.ofString());
             if (response.statusCode() != 200) {

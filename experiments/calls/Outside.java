@@ -84,7 +84,7 @@ public class Outside {
                 if (waitsNs[i] != 0 || (i >= KEYS && waitsNs[i - KEYS] == 0) || !record.key().equals("k" + i % KEYS)) {
                     fail("number " + i + " is repeated, out of order or under another key");
                 }
-                if (words.length > 2 && !Integer.valueOf(i).equals(numberBySerial.get(Long.valueOf(words[2])))) {
+                if (words.length > 2 && Long.parseLong(words[2]) != ~i && !Integer.valueOf(i).equals(numberBySerial.get(Long.valueOf(words[2])))) {
                     fail("number " + i + " has an answer that was not given for it");
                 }
                 outcomes.merge(words[1], 1, Integer::sum);
@@ -101,6 +101,11 @@ public class Outside {
                     System.out.printf("; a call takes writers %.0f us, callers %.0f us, the client %.0f us",
                             (after[0] - before[0]) / 1e3 / timed.length, (after[1] - before[1]) / 1e3 / timed.length,
                             (after[2] - before[2]) / 1e3 / timed.length);
+                }
+                System.out.print("; p50 by tenths of the run:");
+                for (long tenth = 0; tenth < 10; tenth++) {
+                    long[] part = Arrays.stream(waitsNs, (int) (total * tenth / 10), (int) (total * (tenth + 1) / 10)).sorted().toArray();
+                    System.out.printf(" %.0f", part[part.length / 2] / 1e6);
                 }
                 System.out.println();
                 endNs = System.nanoTime() + 1_000_000_000L;
