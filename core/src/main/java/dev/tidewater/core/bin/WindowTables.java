@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -30,26 +30,9 @@ public final class WindowTables {
         void keep(Window window, Slice key, Slice total);
     }
 
-    /// @param part tells apart the tables of one [Window]
-    private record Name(Window window, int part) implements Comparable<Name> {
-        @Override
-        public int compareTo(Name other) {
-            Window that = other.window;
-            if (window.closingMs() != that.closingMs()) {
-                return Long.compare(window.closingMs(), that.closingMs());
-            }
-            if (window.startMs() != that.startMs()) {
-                return Long.compare(window.startMs(), that.startMs());
-            }
-            return window.node() != that.node()
-                    ? Integer.compare(window.node(), that.node())
-                    : Integer.compare(part, other.part);
-        }
-    }
-
     final WindowIndex index = new WindowIndex();
     private final AgendaBudget budget;
-    private final TreeMap<Name, WindowTable> unsorted = new TreeMap<>();
+    private final TreeSet<WindowTable> unsorted = new TreeSet<>(WindowTable::compareClosing);
     /// The tables that have begun to close, which have one closing time. The [#first] is kept apart, so that its head
     /// can change.
     private final PriorityQueue<WindowTable> closing = new PriorityQueue<>(1, WindowTable::compareHead);
@@ -104,6 +87,7 @@ public final class WindowTables {
             return false;
         }
         index.add(hash, table, table.add(key, total, room));
+        index.onGrown(table);
         rows++;
         if (filling == null || table.size() > 1) {
             filling = table;
@@ -116,9 +100,9 @@ public final class WindowTables {
         WindowTable table = filling;
         int part = 0;
         if (table == null || !table.window.equals(window) || !table.canTake(rowBytes)) {
-            Map.Entry<Name, WindowTable> last = unsorted.floorEntry(new Name(window, Integer.MAX_VALUE));
-            table = last != null && last.getKey().window.equals(window) ? last.getValue() : null;
-            part = table == null ? 0 : requireNonNull(last).getKey().part + 1;
+            WindowTable last = unsorted.floor(new WindowTable(window, Integer.MAX_VALUE));
+            table = last != null && last.window.equals(window) ? last : null;
+            part = table == null ? 0 : table.part + 1;
         }
         if (table != null && table.canTake(rowBytes)) {
             return borrow(table.growthFor(rowBytes) + WindowIndex.BYTES_PER_ROW) ? table : null;
@@ -126,8 +110,8 @@ public final class WindowTables {
         if (!borrow(TABLE_OVERHEAD_BYTES + rowBytes + WindowIndex.BYTES_PER_ROW)) {
             return null;
         }
-        table = new WindowTable(window);
-        unsorted.put(new Name(window, part), table);
+        table = new WindowTable(window, part);
+        unsorted.add(table);
         index.add(table);
         nextTurn = Math.min(nextTurn, Turn.ofTimers(window.closingMs()));
         return table;
@@ -159,7 +143,7 @@ public final class WindowTables {
     int removeIf(Predicate<Slice> keys) {
         int seen = rows;
         Slice key = new Slice();
-        for (WindowTable table : unsorted.values()) {
+        for (WindowTable table : unsorted) {
             for (int row = table.firstRow(); row >= 0; row = table.rowAfter(row)) {
                 if (keys.test(table.key(row, key))) {
                     remove(table, row);
@@ -178,7 +162,7 @@ public final class WindowTables {
     /// Whether the rows for [#nextTurn] are few.
     boolean isNextSparse() {
         int count = 0;
-        for (WindowTable table : unsorted.values()) {
+        for (WindowTable table : unsorted) {
             if (count >= Moment.CROWDED_ENTRIES || Turn.ofTimers(table.window.closingMs()) > nextTurn) {
                 break;
             }
@@ -193,7 +177,7 @@ public final class WindowTables {
         if (rows < leastRows) {
             return null;
         }
-        for (WindowTable table : unsorted.values()) {
+        for (WindowTable table : unsorted) {
             if (table.window.closingMs() > throughMs) {
                 break;
             }
@@ -217,7 +201,7 @@ public final class WindowTables {
         if (!hasUnsortedNext()) {
             return 0;
         }
-        WindowTable table = unsorted.pollFirstEntry().getValue();
+        WindowTable table = unsorted.removeFirst();
         table.sort();
         filling = table.equals(filling) ? null : filling;
         if (table.size() == 0) {
@@ -232,7 +216,7 @@ public final class WindowTables {
     }
 
     private boolean hasUnsortedNext() {
-        return !unsorted.isEmpty() && Turn.ofTimers(unsorted.firstKey().window.closingMs()) == nextTurn;
+        return !unsorted.isEmpty() && Turn.ofTimers(unsorted.first().window.closingMs()) == nextTurn;
     }
 
     /// Whether all tables for [#nextTurn] have been sorted.
@@ -285,13 +269,13 @@ public final class WindowTables {
         if (first == null) {
             nextTurn = unsorted.isEmpty()
                     ? Turn.NEVER
-                    : Turn.ofTimers(unsorted.firstKey().window.closingMs());
+                    : Turn.ofTimers(unsorted.first().window.closingMs());
         }
     }
 
     /// The tables for [#nextTurn], in the order in which a key's rows close.
     List<WindowTable> next() {
-        return Stream.concat(sorted(), unsorted.values().stream())
+        return Stream.concat(sorted(), unsorted.stream())
                 .takeWhile(table -> table.window.closingMs() == nextMs())
                 .sorted(WindowTable::compareWindow)
                 .toList();
@@ -301,7 +285,7 @@ public final class WindowTables {
     Consumer<ByteWriter> capture() {
         List<Map.Entry<Window, Slice>> tables = new ArrayList<>(1 + closing.size() + unsorted.size());
         sorted().forEach(table -> tables.add(Map.entry(table.window, table.share())));
-        unsorted.forEach((name, table) -> tables.add(Map.entry(name.window, table.share())));
+        unsorted.forEach(table -> tables.add(Map.entry(table.window, table.share())));
         return out -> {
             int lengthAt = out.reserve(Integer.BYTES);
             for (Map.Entry<Window, Slice> table : tables) {
