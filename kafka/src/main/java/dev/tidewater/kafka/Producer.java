@@ -1,12 +1,9 @@
 package dev.tidewater.kafka;
 
-import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.log.Cost;
 import dev.tidewater.core.log.Partition;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Sends appenders' batches, with all that are ready for one broker in one request.
 final class Producer {
-    private static final int MAX_SPARE_BYTES = 6 << 20;
+    private static final int MAX_SPARE_BYTES = 8 << 20;
     /// Less than a connection's time-out, so that a broker that waits for a follower says so itself.
     private static final int REPLICATION_TIMEOUT_MS = 2500;
 
@@ -34,19 +31,17 @@ final class Producer {
     final BrokerClock brokerClock;
     final SendGuard.Sources sources;
     final SentWatch sent;
+    /// Fewer on a small heap, which the size of the fetch buffer follows.
+    final SpareBuffers buffers;
 
     private final Network network;
     private final Routes routes;
     private final LoopTime time;
     private final long lingerNs;
-    /// Less on a small heap, which the size of the fetch buffer follows.
-    private final int mostSpareBytes;
     private final Map<Partition, KafkaAppender> byPartition = new HashMap<>();
     /// Those that have something to do. A writer has one for each lane of every exchange, and most have not.
     private final List<KafkaAppender> active = new ArrayList<>();
 
-    private final Deque<ByteWriter> spareBuffers = new ArrayDeque<>();
-    private int spareBytes;
     private @Nullable String failure;
 
     Producer(
@@ -65,7 +60,7 @@ final class Producer {
         this.brokerClock = routes.brokerClock;
         this.time = network.time;
         this.lingerNs = config.lingerNs();
-        this.mostSpareBytes = Math.min(MAX_SPARE_BYTES, config.fetchBufferBytes() / 2);
+        this.buffers = new SpareBuffers(Math.min(MAX_SPARE_BYTES, config.fetchBufferBytes() / 2));
     }
 
     KafkaAppender appender(Partition partition) {
@@ -194,23 +189,6 @@ final class Producer {
     void onFailure(String reason) {
         if (failure == null) {
             failure = reason;
-        }
-    }
-
-    ByteWriter takeBuffer() {
-        ByteWriter buffer = spareBuffers.pollLast();
-        if (buffer == null) {
-            return new ByteWriter();
-        }
-        spareBytes -= buffer.array().length;
-        return buffer;
-    }
-
-    void returnBuffer(ByteWriter buffer) {
-        int size = buffer.array().length;
-        if (size <= 2 * OutgoingBatch.FULL_BYTES && spareBytes + size <= mostSpareBytes) {
-            spareBytes += size;
-            spareBuffers.add(buffer);
         }
     }
 }
