@@ -143,6 +143,22 @@ class BlocksTest {
     }
 
     @Test
+    void aSweepThatRunsOutOfTimeGoesOnByBinInTheNextTurn() {
+        append(0, RECORDS);
+        job.onCall = _ -> rig.nowMs += applied.size() == 1_000 ? 100_000_000 : 0;
+
+        rig.cursor.advance(Long.MAX_VALUE, BACKLOG_ITEMS);
+        assertThat(applied).hasSize(1_001);
+        rig.cursor.advance(Long.MAX_VALUE, BACKLOG_ITEMS);
+        runToTheEnd(BACKLOG_ITEMS);
+
+        assertThat(IntStream.range(1, applied.size()).filter(i -> applied.get(i) < applied.get(i - 1)))
+                .hasSizeLessThan(2 * BINS);
+        assertThat(applied.stream().sorted())
+                .containsExactlyElementsOf(LongStream.range(0, RECORDS).boxed().toList());
+    }
+
+    @Test
     void aSweepPassesNoLimit() {
         append(0, RECORDS);
 
