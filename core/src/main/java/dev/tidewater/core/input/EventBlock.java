@@ -52,6 +52,11 @@ public final class EventBlock implements LaneEvent {
         boolean has(Slice key, Slice value) {
             return keys == key.array() && values == value.array();
         }
+
+        @SuppressWarnings("ReferenceEquality")
+        boolean holdsAllIn(byte[] bytes) {
+            return keys == bytes && values == bytes;
+        }
     }
 
     public final BinOrder byBin = new BinOrder();
@@ -60,6 +65,9 @@ public final class EventBlock implements LaneEvent {
     private final Slice value = new Slice();
     private final Consumer<ByteWriter> cause = this::writeCause;
     private final Consumer<LogRecord> adder = this::add;
+
+    /// Where the first and the last bytes are of the events that it is loading.
+    private final int[] ends = new int[128];
 
     private int[] fields = {};
     private Stretch[] stretches = {};
@@ -214,16 +222,41 @@ public final class EventBlock implements LaneEvent {
 
     /// The lane's time at a plain event.
     public long timeMs(int index) {
-        return stretches[fields[index * WIDTH + STRETCH] >> 1].timeMs;
+        return stretchOf(index).timeMs;
     }
 
-    /// Loads a plain event's bytes into the processor's cache. The result means nothing.
-    public int touch(int index) {
-        int at = index * WIDTH;
-        Stretch stretch = stretches[fields[at + STRETCH] >> 1];
-        int length = fields[at + VALUE_LENGTH];
-        return stretch.keys[fields[at + KEY_AT]]
-                + (length > 0 ? stretch.values[fields[at + VALUE_AT] + length - 1] : 0);
+    /// Loads the events between two places of [#byBin] into the processor's cache. The result means nothing.
+    ///
+    /// Each step from an index to the bytes has a short loop of its own, so that many misses overlap.
+    public int touch(int from, int to) {
+        int[] all = fields;
+        int sum = 0;
+        for (int place = from; place < to; place++) {
+            sum += all[byBin.index(place) * WIDTH] + all[byBin.index(place) * WIDTH + WIDTH - 1];
+        }
+        for (int place = from; place < to; ) {
+            byte[] bytes = stretchOf(byBin.index(place)).values;
+            int found = 0;
+            for (;
+                    place < to
+                            && found < ends.length
+                            && stretchOf(byBin.index(place)).holdsAllIn(bytes);
+                    place++) {
+                int at = byBin.index(place) * WIDTH;
+                ends[found++] = all[at + KEY_AT];
+                ends[found++] =
+                        all[at + VALUE_LENGTH] > 0 ? all[at + VALUE_AT] + all[at + VALUE_LENGTH] - 1 : all[at + KEY_AT];
+            }
+            for (int i = 0; i < found; i++) {
+                sum += bytes[ends[i]];
+            }
+            place += found == 0 ? 1 : 0;
+        }
+        return sum;
+    }
+
+    private Stretch stretchOf(int index) {
+        return stretches[fields[index * WIDTH + STRETCH] >> 1];
     }
 
     /// Makes it stand for a plain event.
