@@ -25,12 +25,12 @@ public class Cost {
         return all.endRecord();
     }
 
-    static <T> Codec<T> framed(Codec<T> plain, SchemaBook book) {
+    static <T> Codec<T> framed(Codec<T> plain, SchemaCatalog catalog) {
         Schemas schemas = new Schemas();
-        schemas.readFrom(book.sourceOf("", _ -> {}));
+        schemas.readFrom(catalog.sourceOf("", _ -> {}));
         Codec<T> codec = schemas.during(() -> Schemas.underSubject("s", () -> Codecs.registry(plain).forUse(Use.SINK)));
-        book.add(new SchemaFact.Registered(schemas.written().getFirst().name(), "s", 1_000_000));
-        book.add(new SchemaFact.Known(1_000_000, schemas.written().getFirst().schema()));
+        catalog.add(new SchemaFact.Registered(schemas.written().getFirst().name(), "s", 1_000_000));
+        catalog.add(new SchemaFact.Known(1_000_000, schemas.written().getFirst().schema()));
         return codec;
     }
 
@@ -41,8 +41,8 @@ public class Cost {
     static void avro(List<Case> cases, int fields) {
         Schema own = schema(fields, 0);
         Codec<GenericRecord> plain = Codecs.avro(own).forUse(Use.SOURCE);
-        SchemaBook book = new SchemaBook(List.of());
-        Codec<GenericRecord> framed = framed(plain, book);
+        SchemaCatalog catalog = new SchemaCatalog(List.of());
+        Codec<GenericRecord> framed = framed(plain, catalog);
         GenericRecord value = new GenericRecordBuilder(own).build();
         byte[] bare = Codecs.encode(plain, value), same = Codecs.encode(framed, value);
         int times = 2_000_000 / fields;
@@ -54,7 +54,7 @@ public class Cost {
             for (int i = 0; i < RECORDS; i++) {
                 int id = 1 + i % ids;
                 Schema other = schema(fields, id);
-                book.add(new SchemaFact.Known(id, SchemaText.of("AVRO", other.toString())));
+                catalog.add(new SchemaFact.Known(id, SchemaText.of("AVRO", other.toString())));
                 records[i] = frame(id, Codecs.encode(Codecs.avro(other), new GenericRecordBuilder(other).build()));
             }
             cases.add(new Case(name + "read, " + ids + " others in turn", times, 1234567, i -> (Long) Codecs.decode(framed, records[i % RECORDS]).get(0)));
@@ -72,7 +72,7 @@ public class Cost {
         List<Case> cases = new ArrayList<>();
         avro(cases, 10);
         avro(cases, 100);
-        Codec<Int64Value> plain = Codecs.protobuf(Int64Value.of(0)), framed = framed(plain, new SchemaBook(List.of()));
+        Codec<Int64Value> plain = Codecs.protobuf(Int64Value.of(0)), framed = framed(plain, new SchemaCatalog(List.of()));
         byte[] bare = Codecs.encode(plain, Int64Value.of(42)), headed = Codecs.encode(framed, Int64Value.of(42));
         cases.add(new Case("Protobuf: read, plain", 2_000_000, 42, _ -> Codecs.decode(plain, bare).getValue()));
         cases.add(new Case("Protobuf: read, with id", 2_000_000, 42, _ -> Codecs.decode(framed, headed).getValue()));

@@ -4,7 +4,7 @@ import static dev.tidewater.kafka.AdminCalls.retrying;
 
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Layout;
-import dev.tidewater.kafka.replicas.Evacuation;
+import dev.tidewater.kafka.replicas.ReplicaEvacuation;
 import dev.tidewater.kafka.replicas.ReplicaMap;
 import dev.tidewater.kafka.replicas.Replicas;
 import dev.tidewater.kafka.replicas.Site;
@@ -30,9 +30,9 @@ public final class PartitionMover {
         this.kafka = kafka;
     }
 
-    /// Where the partitions that some brokers hold are to go. See [Evacuation].
+    /// Where the partitions that some brokers hold are to go. See [ReplicaEvacuation].
     public Map<Partition, List<Integer>> awayFrom(Set<Integer> brokers, Layout layout, List<Site> sites) {
-        return Evacuation.of(layout, retrying(PATIENCE, kafka::map), sites, brokers);
+        return ReplicaEvacuation.of(layout, retrying(PATIENCE, kafka::map), sites, brokers);
     }
 
     /// Those of the wanted orders that do not hold, or whose first broker does not lead.

@@ -72,7 +72,7 @@ final class CopyRecovery implements AutoCloseable {
     private long comparedTo;
 
     /// For each scan, the staged records that it should have found.
-    private List<Prints> expected = List.of();
+    private List<RecordChecksums> expected = List.of();
 
     private @Nullable String obstacle;
 
@@ -158,7 +158,7 @@ final class CopyRecovery implements AutoCloseable {
                 .mapToLong(scan -> scan.mayHaveMissedCopies() ? Long.MAX_VALUE - 1 : scan.copies.offset)
                 .reduce(stagedFrom, Math::max);
         comparedTo = Math.min(ends.resultNow().getLast(), lastCopied + 1);
-        expected = Stream.generate(Prints::new).limit(scans.size()).toList();
+        expected = Stream.generate(RecordChecksums::new).limit(scans.size()).toList();
         reader = log.read(
                 sink.staged(index),
                 stagedFrom,
@@ -216,7 +216,7 @@ final class CopyRecovery implements AutoCloseable {
     /// Where records have been removed, the last copy has to do. That is no proof after a loss, which can leave a gap,
     /// or can have taken the record of a wider placement.
     private boolean holdsPrefix(TargetScan scan) {
-        Prints staged = expected.get(scan.partition.index());
+        RecordChecksums staged = expected.get(scan.partition.index());
         boolean lastWillDo = scan.isThinned() && !hasGoneBack() && log.partitions(sink.topic()) == scans.size();
         return lastWillDo ? scan.copies.last == staged.last : scan.copies.all == staged.all;
     }

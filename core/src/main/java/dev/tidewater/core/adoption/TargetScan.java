@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class TargetScan implements AutoCloseable {
     final Partition partition;
     final Offsets range;
-    final Prints copies = new Prints();
+    final RecordChecksums copies = new RecordChecksums();
 
     private final Log log;
     private final CopyHeader header;

@@ -124,7 +124,7 @@ public final class Controller {
             reinstate(writers, peers, nowMs, remedies);
             fill(fleet, writers, nowMs, remedies);
             demand.add(writers, sound, demotions.workers().size());
-            limits = Limits.of(fleet, sound, targetMs);
+            limits = LimitFinder.of(fleet, sound, targetMs);
             hot = sound.stream()
                     .filter(writer -> relief.isHot(writer.gauge, peers))
                     .collect(toMap(

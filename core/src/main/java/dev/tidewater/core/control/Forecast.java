@@ -56,7 +56,7 @@ final class Forecast {
     }
 
     private static double sum(Collection<float[]> lanes) {
-        return lanes.stream().mapToDouble(Limits::sum).sum();
+        return lanes.stream().mapToDouble(LimitFinder::sum).sum();
     }
 
     private Optional<Remedy.Prepare> prepare(Fleet fleet, List<Watched> owners, List<Watched> takers, long nowMs) {

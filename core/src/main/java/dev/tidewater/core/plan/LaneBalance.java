@@ -27,11 +27,11 @@ final class LaneBalance {
     private final Arrangement draft;
     private final Scales scales;
     private final Readers readers;
-    private final Transfers transfers;
+    private final TransferChooser transfers;
     /// How far from its share a host has to be for a lane to get another owner.
     private final double slack;
 
-    LaneBalance(Arrangement draft, Transfers transfers) {
+    LaneBalance(Arrangement draft, TransferChooser transfers) {
         this.draft = draft;
         this.scales = draft.scales;
         this.readers = draft.readers;

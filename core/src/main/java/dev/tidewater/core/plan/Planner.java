@@ -36,7 +36,7 @@ public final class Planner {
     private final Scales scales;
     private final Readers readers;
     private final int[] takers;
-    private final Transfers transfers;
+    private final TransferChooser transfers;
     private final LaneBalance wideLanes;
 
     /// @param bins ordered by lane and bin
@@ -47,7 +47,7 @@ public final class Planner {
         this.scales = draft.scales;
         this.readers = draft.readers;
         this.takers = draft.takers;
-        this.transfers = new Transfers(draft);
+        this.transfers = new TransferChooser(draft);
         this.wideLanes = new LaneBalance(draft, transfers);
     }
 

@@ -15,7 +15,7 @@ import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Stage;
-import dev.tidewater.core.schema.SchemaBook;
+import dev.tidewater.core.schema.SchemaCatalog;
 import dev.tidewater.core.schema.SchemaFact;
 import dev.tidewater.core.wire.Signer;
 import dev.tidewater.internal.graph.Graph;
@@ -54,8 +54,8 @@ class AwaitedSchemaTest {
     @Test
     void aTablesRejectedChangeWaitsForTheSchemaOfItsKey() {
         Graph graph = Flow.graphOf(new Joining(), Map.of());
-        SchemaBook book = new SchemaBook(List.of());
-        graph.schemas().readFrom(book.sourceOf("", _ -> {}));
+        SchemaCatalog catalog = new SchemaCatalog(List.of());
+        graph.schemas().readFrom(catalog.sourceOf("", _ -> {}));
         Layout layout = new Layout(graph, new JobSpec(1, 1, 1, 1, "secret", Map.of("rows", List.of(0L))));
         Stage rows = layout.stage(layout.stageOf(0));
         LaneInput input = new LaneInput(layout, new LaneId(rows.index(), 0), new Signer(layout.spec()));
@@ -68,7 +68,7 @@ class AwaitedSchemaTest {
         assertThat(apply.get()).isEqualTo(Intake.Outcome.COLD);
         assertThat(channels).isEmpty();
 
-        book.add(new SchemaFact.Known(7, SchemaText.of(SchemaText.AVRO, KEY.toString())));
+        catalog.add(new SchemaFact.Known(7, SchemaText.of(SchemaText.AVRO, KEY.toString())));
         assertThat(apply.get()).isNotEqualTo(Intake.Outcome.COLD);
         assertThat(channels).containsExactly(Stage.REJECTS, Stage.REJECTS + 1);
     }

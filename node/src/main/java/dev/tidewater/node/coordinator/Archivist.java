@@ -42,14 +42,14 @@ final class Archivist implements Runnable {
 
     @Override
     public void run() {
-        ErasureScribe scribe = new ErasureScribe(cluster, versions, loop);
+        ErasureNotesWriter notesWriter = new ErasureNotesWriter(cluster, versions, loop);
         for (long poll = 0; ; poll++) {
             Waits.sleep(POLL);
             try {
                 if (loop.leads()) {
                     loop.view(leader -> leader.savepoints().chore()).ifPresent(this::attempt);
                     if (poll % POLLS_PER_NOTING == 0) {
-                        scribe.catchUp();
+                        notesWriter.catchUp();
                     }
                 }
             } catch (RuntimeException e) {

@@ -35,7 +35,7 @@ import dev.tidewater.node.http.Route;
 import dev.tidewater.node.http.Route.Access;
 import dev.tidewater.node.http.Standing;
 import dev.tidewater.node.job.VersionStore;
-import dev.tidewater.node.schema.SchemaDesk;
+import dev.tidewater.node.schema.SchemaResolver;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.HashMap;
@@ -57,7 +57,7 @@ final class Endpoints {
     private final Supplier<VersionStore> versions;
     private final CoordinatorLoop loop;
     private final Supplier<List<String>> brokerProblems;
-    private final Supplier<SchemaDesk> schemas;
+    private final Supplier<SchemaResolver> schemas;
     private final StagedWatch staged;
     private volatile int foundRevision;
 
@@ -66,7 +66,7 @@ final class Endpoints {
             Supplier<VersionStore> versions,
             CoordinatorLoop loop,
             Supplier<List<String>> brokerProblems,
-            Supplier<SchemaDesk> schemas,
+            Supplier<SchemaResolver> schemas,
             StagedWatch staged) {
         this.staged = staged;
         this.schemas = schemas;

@@ -8,7 +8,7 @@ import dev.tidewater.node.config.Values;
 import dev.tidewater.node.http.Request;
 import dev.tidewater.node.http.Route;
 import dev.tidewater.node.schema.SavedSchemas;
-import dev.tidewater.node.schema.SchemaDesk;
+import dev.tidewater.node.schema.SchemaResolver;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -16,12 +16,12 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /// The [Endpoints] for schemas.
-record SchemaEndpoints(Supplier<SchemaDesk> desk) {
+record SchemaEndpoints(Supplier<SchemaResolver> resolver) {
     private static final Function<String, Integer> ID = Values.between(0, Integer.MAX_VALUE);
 
     Stream<Route> routes() {
         return Stream.of(
-                get("/api/schemas", _ -> desk.get().view()),
+                get("/api/schemas", _ -> resolver.get().view()),
                 post("/api/schemas/find", this::find, "id", "version", "sink"),
                 post("/api/schemas/give-up", this::giveUp, "ids"),
                 post("/api/schemas/give-up-above", this::giveUpAbove, "id"));
@@ -31,17 +31,17 @@ record SchemaEndpoints(Supplier<SchemaDesk> desk) {
         SchemaWant want = request.<SchemaWant>find("sink", name -> new SchemaWant.Sink(plain(name)))
                 .orElseGet(() ->
                         new SchemaWant.Id(request.need("id", ID), request.need("version", SchemaEndpoints::plain)));
-        return new SavedSchemas(desk.get().find(want).stream().toList());
+        return new SavedSchemas(resolver.get().find(want).stream().toList());
     }
 
     private Object giveUp(Request request) {
-        return desk.get()
+        return resolver.get()
                 .giveUp(Set.copyOf(request.find("ids", Values.listOf(ID)).orElse(List.of())));
     }
 
     private Object giveUpAbove(Request request) {
-        desk.get().giveUpAbove(request.need("id", ID));
-        return desk.get().view();
+        resolver.get().giveUpAbove(request.need("id", ID));
+        return resolver.get().view();
     }
 
     /// It becomes part of a file's name.

@@ -15,7 +15,7 @@ import dev.tidewater.core.model.TopicNames;
 import dev.tidewater.core.restore.Handover;
 import dev.tidewater.core.restore.RestoreRefusedException;
 import dev.tidewater.core.savepoint.SavedJob;
-import dev.tidewater.core.schema.SchemaBook;
+import dev.tidewater.core.schema.SchemaCatalog;
 import dev.tidewater.core.schema.SchemaFact;
 import dev.tidewater.internal.graph.Graph;
 import dev.tidewater.internal.graph.Rules;
@@ -354,7 +354,7 @@ public final class JobRestore implements AutoCloseable {
         }
         SavedSchemas saved = SavedSchemas.in(savepoint);
         saved.compareWith(config, progress);
-        return new SchemaBook(saved.facts())
+        return new SchemaCatalog(saved.facts())
                 .restoredFrom(former.pending().first().id());
     }
 

@@ -35,7 +35,7 @@ final class BatchSender implements AutoCloseable {
 
     private final Topics topics;
     private final BlockingLog reader;
-    private final RetryBook book;
+    private final RetryLog retryLog;
     private final String job;
     private final String run = UUID.randomUUID().toString();
     private final KafkaLog log;
@@ -44,10 +44,10 @@ final class BatchSender implements AutoCloseable {
 
     /// @param topics with the job's way of fencing
     /// @param job its id
-    BatchSender(Topics topics, BlockingLog reader, RetryBook book, String job) {
+    BatchSender(Topics topics, BlockingLog reader, RetryLog retryLog, String job) {
         this.topics = topics;
         this.reader = reader;
-        this.book = book;
+        this.retryLog = retryLog;
         this.job = job;
         this.log = KafkaLog.open(topics.pinned());
     }
@@ -55,7 +55,7 @@ final class BatchSender implements AutoCloseable {
     /// Takes over from any earlier run. It comes first.
     void begin(Consumer<String> warn) {
         record(new Begun(job, run));
-        book.open()
+        retryLog.open()
                 .ifPresent(batch -> record(new Settled(
                         job,
                         run,
@@ -93,7 +93,7 @@ final class BatchSender implements AutoCloseable {
         return count[0];
     }
 
-    /// Returns once the lanes have them, and the book knows that.
+    /// Returns once the lanes have them, and the retry log knows that.
     void send(Map<Partition, List<Input>> inputs) {
         settle(append(announce(inputs), inputs));
     }
@@ -128,18 +128,18 @@ final class BatchSender implements AutoCloseable {
                 batch.parts().stream().map(part -> part.rejects().size()).toList()));
     }
 
-    /// Brokers forget fences, so a run that has been paused asks the book before it sends.
+    /// Brokers forget fences, so a run that has been paused asks the retry log before it sends.
     private Appender appenderOf(Partition lane) {
         Appender appender = log.appender(lane);
         appender.guard(() -> {
-            isOvertaken |= !book.isLast(run);
+            isOvertaken |= !retryLog.isLast(run);
             return isOvertaken ? new CompletableFuture<>() : CompletableFuture.completedFuture(null);
         });
         return appender;
     }
 
     private void record(RetryEntry entry) {
-        if (!book.record(entry)) {
+        if (!retryLog.record(entry)) {
             throw overtaken();
         }
     }
@@ -147,7 +147,7 @@ final class BatchSender implements AutoCloseable {
     private void await(String what, BooleanSupplier isDone) {
         log.await(what, TIMEOUT, () -> isOvertaken || log.failure() != null || isDone.getAsBoolean());
         if (isOvertaken || log.failure() != null) {
-            throw book.isLast(run) ? new KafkaException(log.failure()) : overtaken();
+            throw retryLog.isLast(run) ? new KafkaException(log.failure()) : overtaken();
         }
     }
 

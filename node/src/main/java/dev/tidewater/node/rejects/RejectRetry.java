@@ -59,7 +59,7 @@ public final class RejectRetry {
     private final Choice choice;
     private final Topics topics;
     private final BlockingLog log;
-    private final RetryBook book;
+    private final RetryLog retryLog;
     private final RejectSorter sorter;
     private final Map<String, Long> sent = new TreeMap<>();
     private final Map<String, Long> left = new TreeMap<>();
@@ -75,7 +75,7 @@ public final class RejectRetry {
         this.topics = topics;
         this.log = log;
         JobRecord job = cluster.job();
-        book = new RetryBook(log, topicOf(job.name()), job.id());
+        retryLog = new RetryLog(log, topicOf(job.name()), job.id());
         StatusView status = cluster.operator().status();
         JobVersion newest = JobVersion.newestOf(status.upgrades().versions());
         Layout layout = cluster.layout().of(newest, cluster.versions().graph(newest));
@@ -114,7 +114,7 @@ public final class RejectRetry {
 
     private Outcome count(String topic) {
         if (topics.exists(topic)) {
-            book.catchUp();
+            retryLog.catchUp();
         }
         return goThrough(_ -> {});
     }
@@ -123,7 +123,7 @@ public final class RejectRetry {
         demandSteady("Nothing has been sent.");
         new WriteOnceRecord(topics, topic).createTopic();
         try (BatchSender sender =
-                new BatchSender(topics, log, book, cluster.job().id())) {
+                new BatchSender(topics, log, retryLog, cluster.job().id())) {
             sender.begin(warn);
             return goThrough(inputs -> {
                 sender.send(inputs);
@@ -159,7 +159,7 @@ public final class RejectRetry {
         String rejects = cluster.layout().graph().rejectsTopic();
         List<Long> ends = topics.endOffsets(rejects);
         List<Long> starts = topics.startOffsets(rejects);
-        Set<Long> sentBeforeLoss = book.printsThrough(sorter.lossMs());
+        Set<Long> sentBeforeLoss = retryLog.printsThrough(sorter.lossMs());
         try (BlockingLog reader = new BlockingLog(topics)) {
             for (int index = 0; index < ends.size(); index++) {
                 int partition = index;
@@ -191,7 +191,7 @@ public final class RejectRetry {
         String obstacle = sentBeforeLoss.contains(place.print())
                 ? RejectSorter.BEFORE_LOSS
                 : sorter.obstacleTo(reject, position, reason);
-        if (book.hasSent(place)) {
+        if (retryLog.hasSent(place)) {
             earlier++;
         } else if (obstacle != null) {
             left.merge(obstacle, 1L, Long::sum);

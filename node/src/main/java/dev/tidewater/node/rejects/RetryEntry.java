@@ -5,7 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidewater.core.log.Partition;
 import java.util.List;
 
-/// A record of the topic `JOB.retries`. See [RetryBook] for which count.
+/// A record of the topic `JOB.retries`. See [RetryLog] for which count.
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
 sealed interface RetryEntry {
     /// The id of its job, since a restored one has the same topic.

@@ -1,7 +1,7 @@
 package dev.tidewater.node.schema;
 
 import dev.tidewater.core.model.Json;
-import dev.tidewater.core.schema.SchemaBook;
+import dev.tidewater.core.schema.SchemaCatalog;
 import dev.tidewater.core.schema.SchemaFact;
 import dev.tidewater.internal.graph.Graph;
 import dev.tidewater.internal.graph.Node;
@@ -37,8 +37,8 @@ public record SavedSchemas(List<SchemaFact> facts) {
 
     /// Gives each version, by its id, these schemas and no others.
     public BiConsumer<Graph, String> server() {
-        SchemaBook book = new SchemaBook(facts);
-        return (version, id) -> version.schemas().readFrom(book.sourceOf(id, _ -> {}));
+        SchemaCatalog catalog = new SchemaCatalog(facts);
+        return (version, id) -> version.schemas().readFrom(catalog.sourceOf(id, _ -> {}));
     }
 
     /// Refuses to leave the schemas behind for a job whose state lies under keys that name them.

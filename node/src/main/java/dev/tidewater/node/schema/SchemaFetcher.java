@@ -1,6 +1,6 @@
 package dev.tidewater.node.schema;
 
-import dev.tidewater.core.schema.SchemaBook;
+import dev.tidewater.core.schema.SchemaCatalog;
 import dev.tidewater.core.schema.SchemaFact;
 import dev.tidewater.core.schema.SchemaWant;
 import dev.tidewater.internal.graph.Graph;
@@ -39,7 +39,7 @@ public final class SchemaFetcher {
         Optional<SchemaFact> find(SchemaWant want) throws IOException;
     }
 
-    private final SchemaBook book = new SchemaBook(List.of());
+    private final SchemaCatalog catalog = new SchemaCatalog(List.of());
     private final String store;
     private final String job;
     private final Fallback fallback;
@@ -67,7 +67,7 @@ public final class SchemaFetcher {
         if (version.schemas().isUsed() && starter.getState() == Thread.State.NEW) {
             starter.start();
         }
-        version.schemas().readFrom(book.sourceOf(id, this::want));
+        version.schemas().readFrom(catalog.sourceOf(id, this::want));
     }
 
     private void want(SchemaWant want) {
@@ -93,10 +93,10 @@ public final class SchemaFetcher {
     }
 
     private void search(SchemaWant want, SchemaFiles files) {
-        for (String told = ""; book.answerTo(want).isEmpty() && isStillWanted(want); ) {
+        for (String told = ""; catalog.answerTo(want).isEmpty() && isStillWanted(want); ) {
             try {
                 if (!isStored(want, files)) {
-                    fallback.find(want).ifPresentOrElse(book::add, () -> Waits.sleep(RETRY));
+                    fallback.find(want).ifPresentOrElse(catalog::add, () -> Waits.sleep(RETRY));
                 }
             } catch (IOException | RuntimeException e) {
                 if (!told.equals(e.toString())) {
@@ -113,8 +113,8 @@ public final class SchemaFetcher {
     private boolean isStored(SchemaWant want, SchemaFiles files) {
         try {
             for (String name : want.answers()) {
-                files.find(name).ifPresent(book::add);
-                if (book.answerTo(want).isPresent()) {
+                files.find(name).ifPresent(catalog::add);
+                if (catalog.answerTo(want).isPresent()) {
                     readRest(files);
                     return true;
                 }
@@ -130,8 +130,8 @@ public final class SchemaFetcher {
         long nowNs = System.nanoTime();
         long dueNs = restDueNs.get();
         if (nowNs - dueNs >= 0 && restDueNs.compareAndSet(dueNs, nowNs + REST_EVERY_NS)) {
-            files.findAll(files.names().stream().filter(name -> !book.has(name)).toList())
-                    .forEach(book::add);
+            files.findAll(files.names().stream().filter(name -> !catalog.has(name)).toList())
+                    .forEach(catalog::add);
         }
     }
 

@@ -4,7 +4,7 @@ import dev.tidewater.core.log.Log;
 import dev.tidewater.core.log.LogRecord;
 import dev.tidewater.core.log.Partition;
 import dev.tidewater.core.model.Json;
-import dev.tidewater.core.schema.SchemaBook;
+import dev.tidewater.core.schema.SchemaCatalog;
 import dev.tidewater.core.schema.SchemaFact;
 import dev.tidewater.internal.registry.Schemas;
 import dev.tidewater.kafka.BlockingLog;
@@ -41,7 +41,7 @@ public final class SchemaLog implements AutoCloseable {
     private final Partition partition;
     private final SchemaFiles files;
     private final String job;
-    private final SchemaBook book = new SchemaBook(List.of());
+    private final SchemaCatalog catalog = new SchemaCatalog(List.of());
 
     /// The names of the files that it has read or written.
     private final Set<String> sound = new HashSet<>();
@@ -60,21 +60,21 @@ public final class SchemaLog implements AutoCloseable {
     }
 
     /// All that has counted so far. It writes nothing.
-    public SchemaBook read() throws IOException {
+    public SchemaCatalog read() throws IOException {
         catchUp(List.of());
-        return book;
+        return catalog;
     }
 
     /// Proposes some facts, and returns all that have counted so far, once the store has them.
-    public SchemaBook settle(List<? extends SchemaFact> proposals) throws IOException {
+    public SchemaCatalog settle(List<? extends SchemaFact> proposals) throws IOException {
         catchUp(proposals);
-        for (SchemaFact fact : book.facts()) {
+        for (SchemaFact fact : catalog.facts()) {
             if (!sound.contains(fact.name())) {
                 files.put(fact);
                 sound.add(fact.name());
             }
         }
-        return book;
+        return catalog;
     }
 
     /// The store's facts come first, since the topic may have lost them.
@@ -83,7 +83,7 @@ public final class SchemaLog implements AutoCloseable {
         sound.retainAll(names);
         names.removeAll(sound);
         for (SchemaFact fact : files.findAll(names)) {
-            book.add(fact);
+            catalog.add(fact);
             sound.add(fact.name());
         }
         if (log == null && !topics.exists(partition.topic())) {
@@ -123,7 +123,7 @@ public final class SchemaLog implements AutoCloseable {
     private void take(LogRecord record) {
         Proposal proposal = Json.read(record.value().toArray(), Proposal.class);
         if (job.equals(proposal.job())) {
-            book.add(proposal.fact());
+            catalog.add(proposal.fact());
         }
         last = Seen.of(record);
     }

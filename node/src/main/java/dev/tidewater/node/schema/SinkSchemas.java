@@ -1,6 +1,6 @@
 package dev.tidewater.node.schema;
 
-import dev.tidewater.core.schema.SchemaBook;
+import dev.tidewater.core.schema.SchemaCatalog;
 import dev.tidewater.core.schema.SchemaFact;
 import dev.tidewater.core.schema.SchemaWant;
 import dev.tidewater.internal.graph.Graph;
@@ -21,11 +21,11 @@ import java.util.stream.Stream;
 public final class SinkSchemas {
     private SinkSchemas() {}
 
-    /// Registers the schemas that a book lacks, and returns the facts to settle. Those include what each id stands for,
+    /// Registers the schemas that a catalog lacks, and returns the facts to settle. Those include what each id stands for,
     /// since the stage of a sink's keys reads them again.
-    private static List<SchemaFact> register(Config config, Graph version, SchemaBook book) {
+    private static List<SchemaFact> register(Config config, Graph version, SchemaCatalog catalog) {
         List<SinkSchema> fresh = version.schemas().written().stream()
-                .filter(sink -> book.answerTo(new SchemaWant.Sink(sink.name())).isEmpty())
+                .filter(sink -> catalog.answerTo(new SchemaWant.Sink(sink.name())).isEmpty())
                 .toList();
         List<SchemaFact> facts = new ArrayList<>();
         if (!fresh.isEmpty()) {
@@ -56,7 +56,7 @@ public final class SinkSchemas {
         if (first.schemas().isUsed()) {
             var _ = config.get(Setting.REGISTRY);
         }
-        return Stream.concat(inherited.stream(), register(config, first, new SchemaBook(inherited)).stream())
+        return Stream.concat(inherited.stream(), register(config, first, new SchemaCatalog(inherited)).stream())
                 .toList();
     }
 

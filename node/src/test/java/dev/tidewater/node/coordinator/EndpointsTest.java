@@ -32,7 +32,7 @@ class EndpointsTest {
                     cluster::versions,
                     new CoordinatorLoop(),
                     List::of,
-                    () -> fail("no desk"),
+                    () -> fail("no resolver"),
                     new StagedWatch(cluster, () -> false))
             .routes();
 

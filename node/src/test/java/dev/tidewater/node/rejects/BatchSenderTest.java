@@ -78,8 +78,8 @@ class BatchSenderTest {
 
     private final class Run {
         final BlockingLog log = own(new BlockingLog(topics));
-        final RetryBook book = new RetryBook(log, RejectRetry.topicOf(topic), "job");
-        final BatchSender sender = own(new BatchSender(topics, log, book, "job"));
+        final RetryLog retryLog = new RetryLog(log, RejectRetry.topicOf(topic), "job");
+        final BatchSender sender = own(new BatchSender(topics, log, retryLog, "job"));
 
         Run() {
             sender.begin(warnings::add);
@@ -91,7 +91,7 @@ class BatchSenderTest {
             for (int i = 0; i < count; i++) {
                 Place place = new Place(0, i, 7, 0);
                 Slice bytes = Slice.of(Integer.toString(i).getBytes(UTF_8));
-                if (!book.hasSent(place)) {
+                if (!retryLog.hasSent(place)) {
                     inputs.computeIfAbsent(new Partition(topic, i % 2), _ -> new ArrayList<>())
                             .add(new Input(place, bytes, bytes));
                 }

@@ -5,7 +5,7 @@ import static dev.tidewater.sim.world.Scheduler.MS;
 import dev.tidewater.api.Codec;
 import dev.tidewater.api.Codecs;
 import dev.tidewater.core.model.JobVersion;
-import dev.tidewater.core.schema.SchemaBook;
+import dev.tidewater.core.schema.SchemaCatalog;
 import dev.tidewater.core.schema.SchemaFact;
 import dev.tidewater.core.schema.SchemaWant;
 import dev.tidewater.internal.registry.SchemaAwaited;
@@ -43,8 +43,8 @@ final class SimRegistry implements SchemaSource {
 
     private final Scheduler scheduler;
     private final Dice dice;
-    private final SchemaBook book = new SchemaBook(List.of());
-    private final SchemaSource settled = book.sourceOf(JobVersion.FIRST_ID, this::fetch);
+    private final SchemaCatalog catalog = new SchemaCatalog(List.of());
+    private final SchemaSource settled = catalog.sourceOf(JobVersion.FIRST_ID, this::fetch);
     private final Set<SchemaWant> asked = new HashSet<>();
 
     /// By an id's remainder.
@@ -102,7 +102,7 @@ final class SimRegistry implements SchemaSource {
             boolean isSlow = id >= FIRST_GARBAGE || dice.chance(0.03);
             scheduler.after((isSlow ? dice.scale(500, 6_000) : dice.scale(5, 300)) * MS, () -> {
                 scheduler.note(() -> "the job learns " + fact.name());
-                book.add(fact);
+                catalog.add(fact);
             });
         }
     }

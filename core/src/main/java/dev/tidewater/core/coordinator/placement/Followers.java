@@ -128,13 +128,13 @@ public final class Followers {
         BinSet reserved = returns.stream().map(Absences.Return::bins).reduce(awaited, BinSet::union);
         BinSet allLacking = lane.ledger().all().minus(owned);
         boolean isLacking = false;
-        LaneMates mates = new LaneMates(lane, room);
+        LaneGroup group = new LaneGroup(lane, room);
         for (Member owner : holders) {
             if (standbys > 0 && !owner.holding(lane.id()).newest().isEmpty()) {
                 BinSet lacking = BinSet.EMPTY;
                 List<Tier> tiers = candidates().tiers(owner, standbys);
                 Predicate<Member> isNeedless =
-                        mates.needless(owner, tiers).and(follower -> !absences.isReturning(follower));
+                        group.needless(owner, tiers).and(follower -> !absences.isReturning(follower));
                 for (Tier tier : tiers) {
                     StandbyCount count = keep(lane, owner, tier, isNeedless, offers, unwanted);
                     BinSet wanted = count.lacking().minus(lacking);
@@ -144,7 +144,7 @@ public final class Followers {
                         isHeldBack |= placer.addReturned(lane, back.writer(), due.intersect(back.bins()), count);
                     }
                     if (!reserved.containsAll(due)) {
-                        List<Member> chosen = placer.choose(lane, owner, tier, mates, candidates());
+                        List<Member> chosen = placer.choose(lane, owner, tier, group, candidates());
                         isHeldBack |= placer.add(lane, owner, due.minus(reserved), count, tier, chosen, moving);
                     }
                 }

@@ -8,7 +8,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 
 /// Chooses the bins that go from one host to another: those that carry the most load for their bytes.
-final class Transfers {
+final class TransferChooser {
     /// What moving a bin costs whatever its size, as a share of the average bin. Empty ones would otherwise all go.
     private static final double PER_BIN = 0.25;
 
@@ -19,7 +19,7 @@ final class Transfers {
     private final Readers readers;
     private final List<List<Integer>> binsOn = new ArrayList<>();
 
-    Transfers(Arrangement draft) {
+    TransferChooser(Arrangement draft) {
         this.draft = draft;
         this.hosts = draft.hosts;
         this.bins = draft.bins;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /// Which of a job's rejects have been sent again. Only the entries of the run that began last count, so a run acts
 /// on its own entry only after reading it back. At most one batch is open. Its calls block.
-final class RetryBook {
+final class RetryLog {
     private final BlockingLog log;
     private final Partition partition;
     private final String job;
@@ -25,7 +25,7 @@ final class RetryBook {
     private long next;
 
     /// @param job its id
-    RetryBook(BlockingLog log, String topic, String job) {
+    RetryLog(BlockingLog log, String topic, String job) {
         this.log = log;
         this.partition = new Partition(topic, 0);
         this.job = job;

@@ -1,7 +1,7 @@
 package dev.tidewater.node.schema;
 
 import dev.tidewater.core.log.LogGapException;
-import dev.tidewater.core.schema.SchemaBook;
+import dev.tidewater.core.schema.SchemaCatalog;
 import dev.tidewater.core.schema.SchemaFact;
 import dev.tidewater.core.schema.SchemaWant;
 import dev.tidewater.core.schema.SchemasView;
@@ -35,8 +35,8 @@ import org.slf4j.LoggerFactory;
 
 /// A coordinator's thread that fetches the schemas which workers ask for. No other node calls the registry. It decides
 /// nothing by itself, so it needs no term: see [SchemaLog].
-public final class SchemaDesk implements Runnable, AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(SchemaDesk.class);
+public final class SchemaResolver implements Runnable, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SchemaResolver.class);
 
     /// How long a worker's question stays open.
     private static final Duration PATIENCE = Duration.ofSeconds(1);
@@ -54,9 +54,9 @@ public final class SchemaDesk implements Runnable, AutoCloseable {
     private final Supplier<Optional<String>> newestVersion;
 
     /// Only facts that the store has.
-    private final SchemaBook settled = new SchemaBook(List.of());
+    private final SchemaCatalog settled = new SchemaCatalog(List.of());
 
-    private final SchemaWaits waits = new SchemaWaits(SchemaDesk::nowMs);
+    private final SchemaWaits waits = new SchemaWaits(SchemaResolver::nowMs);
     private final Semaphore news = new Semaphore(0);
     private final Queue<SchemaFact> unaudited = new ArrayDeque<>();
 
@@ -69,7 +69,7 @@ public final class SchemaDesk implements Runnable, AutoCloseable {
     private long refreshDueMs = nowMs();
 
     /// `newestVersion` gives the id of the job's newest version, or none unless this coordinator leads.
-    public SchemaDesk(Config config, SchemaLog log, Supplier<Optional<String>> newestVersion) {
+    public SchemaResolver(Config config, SchemaLog log, Supplier<Optional<String>> newestVersion) {
         this.log = log;
         this.registry = config.find(Setting.REGISTRY).isPresent() ? new RegistryClient(config) : null;
         this.newestVersion = newestVersion;

@@ -22,7 +22,7 @@ import org.apache.kafka.common.errors.InvalidReplicaAssignmentException;
 ///
 /// A lane's partitions go together, to a trio that the job uses already or to one of idle brokers. Input goes to
 /// a trio that is apart only if it must. No partition ends up in fewer racks.
-public final class Evacuation {
+public final class ReplicaEvacuation {
     /// A trio that may take lanes, and what it has so far.
     private static final class Refuge {
         final List<Integer> brokers;
@@ -53,7 +53,7 @@ public final class Evacuation {
 
     private final Map<Partition, List<Integer>> orders = new LinkedHashMap<>();
 
-    private Evacuation(ReplicaMap map, List<Site> sites, Set<Integer> left) {
+    private ReplicaEvacuation(ReplicaMap map, List<Site> sites, Set<Integer> left) {
         this.map = map;
         this.sites = sites;
         this.left = left;
@@ -65,7 +65,7 @@ public final class Evacuation {
     /// @param left the brokers that are to hold nothing
     /// @throws InvalidReplicaAssignmentException if some partition has nowhere to go
     public static Map<Partition, List<Integer>> of(Layout layout, ReplicaMap map, List<Site> sites, Set<Integer> left) {
-        Evacuation plan = new Evacuation(map, sites, left);
+        ReplicaEvacuation plan = new ReplicaEvacuation(map, sites, left);
         plan.findRefuges();
         layout.lanes().forEach(lane -> plan.count(layout.ledger(lane), isSource(layout, lane)));
         layout.lanes().forEach(lane -> plan.move(Placement.partitionsOf(layout, lane), isSource(layout, lane)));

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /// A cluster is written as one letter for each broker, which is its rack.
-class EvacuationTest {
+class ReplicaEvacuationTest {
     private static final int LANES = 18;
 
     private final Layout layout = new Scoring("j").layout(LANES);
@@ -126,7 +126,7 @@ class EvacuationTest {
                 partitions.put(partition, new Replicas(order, order.getFirst(), Set.copyOf(order))));
         Set<Integer> live = sites(racks).stream().map(Site::broker).collect(toSet());
         Map<Partition, List<Integer>> moves =
-                Evacuation.of(layout, new ReplicaMap(live, partitions), sites(racks), left);
+                ReplicaEvacuation.of(layout, new ReplicaMap(live, partitions), sites(racks), left);
         orders.putAll(moves);
         return moves;
     }

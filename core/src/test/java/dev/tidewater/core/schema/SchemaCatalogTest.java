@@ -15,7 +15,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class SchemaBookTest {
+class SchemaCatalogTest {
     private static final List<String> VERSIONS = List.of("", "a", "b");
     private static final String WAITS = "waits";
     private static final String REJECTS = "rejects";
@@ -24,9 +24,9 @@ class SchemaBookTest {
         return new Known(id, SchemaText.of(SchemaText.AVRO, text));
     }
 
-    private static String answer(SchemaBook book, String version, int id) {
+    private static String answer(SchemaCatalog catalog, String version, int id) {
         try {
-            return book.sourceOf(version, _ -> {}).schemaOf(id).main().text();
+            return catalog.sourceOf(version, _ -> {}).schemaOf(id).main().text();
         } catch (SchemaAwaited _) {
             return WAITS;
         } catch (IllegalArgumentException _) {
@@ -68,12 +68,12 @@ class SchemaBookTest {
                 proposals.add(List.of(known(id, "s" + i), new GivenUp(id, version), new GivenUpAbove(id, version))
                         .get(random.nextInt(3)));
             }
-            SchemaBook leaders = new SchemaBook(proposals);
+            SchemaCatalog leaders = new SchemaCatalog(proposals);
             List<SchemaFact> stored = new ArrayList<>(leaders.facts());
             stored.replaceAll(fact -> Json.read(Json.write(fact), SchemaFact.class));
             Collections.shuffle(stored, random);
-            SchemaBook workers = new SchemaBook(stored.subList(0, random.nextInt(stored.size() + 1)));
-            SchemaBook successors = new SchemaBook(workers.facts());
+            SchemaCatalog workers = new SchemaCatalog(stored.subList(0, random.nextInt(stored.size() + 1)));
+            SchemaCatalog successors = new SchemaCatalog(workers.facts());
             proposals.forEach(successors::add);
 
             for (String version : VERSIONS) {
@@ -89,9 +89,9 @@ class SchemaBookTest {
 
     @Test
     void aRestoredJobRejectsWhatItsVersionDidAndIsStillUnknown() {
-        SchemaBook former =
-                new SchemaBook(List.of(new GivenUp(1, "a"), new GivenUp(2, ""), new GivenUp(3, "a"), known(3, "s")));
-        SchemaBook restored = new SchemaBook(former.restoredFrom("a"));
+        SchemaCatalog former =
+                new SchemaCatalog(List.of(new GivenUp(1, "a"), new GivenUp(2, ""), new GivenUp(3, "a"), known(3, "s")));
+        SchemaCatalog restored = new SchemaCatalog(former.restoredFrom("a"));
 
         assertThat(List.of(1, 2, 3)).map(id -> answer(restored, "", id)).containsExactly(REJECTS, WAITS, "s");
     }

@@ -18,8 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Writes the leader's [ErasureNotes]. A place that is away is tried again, for as long as the job knows of it.
-final class ErasureScribe {
-    private static final Logger LOG = LoggerFactory.getLogger(ErasureScribe.class);
+final class ErasureNotesWriter {
+    private static final Logger LOG = LoggerFactory.getLogger(ErasureNotesWriter.class);
 
     private static final long RETRY_NS = 60_000_000_000L;
 
@@ -37,7 +37,7 @@ final class ErasureScribe {
 
     private Seen seen = new Seen(0, List.of());
 
-    ErasureScribe(Cluster cluster, VersionStore versions, CoordinatorLoop loop) {
+    ErasureNotesWriter(Cluster cluster, VersionStore versions, CoordinatorLoop loop) {
         this.cluster = cluster;
         this.versions = versions;
         this.loop = loop;

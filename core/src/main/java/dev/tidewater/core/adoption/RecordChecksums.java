@@ -4,7 +4,7 @@ import dev.tidewater.core.base.KeyHash;
 import dev.tidewater.core.log.LogRecord;
 
 /// Sums up some staged records of rising offsets, or their copies.
-final class Prints {
+final class RecordChecksums {
     private static final long MIXER = 0x9e3779b97f4a7c15L;
 
     /// The staged offset of the last record, or -1.

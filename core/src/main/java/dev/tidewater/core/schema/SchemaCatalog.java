@@ -22,16 +22,16 @@ import java.util.function.Consumer;
 
 /// Some of a job's [SchemaFact]s. No answer ever changes, so a process that has fewer facts only waits longer.
 ///
-/// Proposed facts have to be added in one agreed order. Those that have counted can then be added to another book in
+/// Proposed facts have to be added in one agreed order. Those that have counted can then be added to another catalog in
 /// any order, and any of them alone gives the same answers. Thread-safe, and its readers take no lock.
-public final class SchemaBook {
+public final class SchemaCatalog {
     private final Map<String, SchemaFact> byName = new ConcurrentHashMap<>();
     private final Map<Integer, Known> known = new ConcurrentHashMap<>();
     private final Map<String, Registered> sinks = new ConcurrentHashMap<>();
     private final Map<String, GivenUpAbove> limits = new ConcurrentHashMap<>();
     private final Map<Integer, Set<String>> givenUpIn = new HashMap<>();
 
-    public SchemaBook(List<? extends SchemaFact> facts) {
+    public SchemaCatalog(List<? extends SchemaFact> facts) {
         facts.forEach(this::add);
     }
 

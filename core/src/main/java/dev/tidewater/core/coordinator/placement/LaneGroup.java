@@ -10,18 +10,18 @@ import java.util.function.Predicate;
 
 /// The writers that have most of their bins of a stage in one lane. They read that lane anyway, so where there are
 /// enough of them they stand by for each other, and nobody else has to read it. See `journal/few-readers.md`.
-final class LaneMates {
+final class LaneGroup {
     /// With fewer, a failure would double the load of its one standby.
     private static final int LEAST_SPREAD = 2;
 
     private final Lane lane;
     private final StandbyRoom room;
-    private final List<Member> mates;
+    private final List<Member> members;
 
-    LaneMates(Lane lane, StandbyRoom room) {
+    LaneGroup(Lane lane, StandbyRoom room) {
         this.lane = lane;
         this.room = room;
-        this.mates = lane.holders().stream()
+        this.members = lane.holders().stream()
                 .filter(holder -> 2 * holder.holding(lane.id()).newest().size()
                         > holder.ownedIn(lane.id().stage()))
                 .sorted(Comparator.comparing(Member::slot))
@@ -34,7 +34,7 @@ final class LaneMates {
         return ifEnough(owner, tier, room::hasLatelyHadRoom);
     }
 
-    /// Tells the followers that the mates are to replace: those with bins of their own, but none in this lane. All
+    /// Tells the followers that the group is to replace: those with bins of their own, but none in this lane. All
     /// tiers have to agree on that, or each would keep other standbys.
     Predicate<Member> needless(Member owner, List<Tier> tiers) {
         boolean areEnough = tiers.stream()
@@ -44,7 +44,7 @@ final class LaneMates {
     }
 
     private List<Member> ifEnough(Member owner, Tier tier, Predicate<Member> hasRoom) {
-        List<Member> fit = mates.stream()
+        List<Member> fit = members.stream()
                 .filter(mate -> StandbyCandidates.isFar(owner, mate, tier.least()) && hasRoom.test(mate))
                 .toList();
         long workers = fit.stream().map(Member::worker).distinct().count();

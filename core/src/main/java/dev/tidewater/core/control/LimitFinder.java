@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /// Finds each [Limit] that has held a writer back for ten seconds.
-final class Limits {
+final class LimitFinder {
     /// A look at all of a writer's bins takes time, so only the fullest writers get one.
     private static final int MOST_LOOKS = 4;
 
@@ -18,7 +18,7 @@ final class Limits {
     /// With so many owners, a lane has been spread as far as its first owner's standbys.
     private static final int SPREAD = 4;
 
-    private Limits() {}
+    private LimitFinder() {}
 
     /// @param owners the writers that have bins, and are not slow
     static List<Limit> of(Fleet fleet, List<Watched> owners, long targetMs) {
