@@ -25,9 +25,6 @@ final class SinkCopier implements AutoCloseable {
     /// The same while only others write to it.
     private static final long IDLE_RECORD_MS = 30_000;
 
-    /// A log that goes back after its end was asked for may never get there again.
-    private static final long STUCK_MS = 30_000;
-
     private sealed interface Phase {}
 
     private enum Plain implements Phase {
@@ -92,7 +89,7 @@ final class SinkCopier implements AutoCloseable {
         worked |= isSettled && step(state, isWanted, nowMs);
         if (worked || (isSettled && (phase instanceof Copying || phase instanceof Starting))) {
             movedMs = nowMs;
-        } else if (nowMs - movedMs > STUCK_MS) {
+        } else if (nowMs - movedMs > StateLog.LONGEST_WAIT_MS) {
             throw new LogGapException(
                     "Kafka has not shown what has been copied; check that the topic exists, and that its brokers answer");
         }

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /// Follows a state that is kept in a partition as JSON, and changes it by compare-and-set.
 public final class StateLog<S extends Placed<S>> implements AutoCloseable {
+    /// For how long its users wait for a log to reach its end. One that goes back may never get there again.
+    public static final long LONGEST_WAIT_MS = 30_000;
+
     private final Log log;
     private final Partition partition;
     private final Class<S> type;

@@ -29,9 +29,6 @@ final class Caller implements AutoCloseable {
     /// Keeps those records small. A successor repeats all calls that follow so many open ones.
     private static final int MOST_LISTED = 256;
 
-    /// A log that goes back after its end was asked for may never get there again.
-    private static final long STUCK_MS = 30_000;
-
     private static final int SLICE = 256;
 
     private sealed interface Phase {}
@@ -83,7 +80,7 @@ final class Caller implements AutoCloseable {
         if (progress.catchUp()) {
             informedMs = nowMs;
             phase = step(progress.state(), isWanted, nowMs);
-        } else if (nowMs - informedMs > STUCK_MS) {
+        } else if (nowMs - informedMs > StateLog.LONGEST_WAIT_MS) {
             throw new LogGapException("Kafka has not shown how far the calls of " + requests + " have got");
         }
         if (isWanted && phase instanceof Taking(RequestReader reader) && replies.hasRoom()) {

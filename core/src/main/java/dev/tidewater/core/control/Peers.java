@@ -1,6 +1,7 @@
 package dev.tidewater.core.control;
 
 import dev.tidewater.core.message.Effort;
+import dev.tidewater.core.message.WorkerMessage.Heartbeat;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,7 @@ import java.util.function.ToDoubleBiFunction;
 /// How the writers that are not known to be slow are doing at one moment. Figures are worked out only on demand.
 final class Peers {
     /// A writer that has not reported for so long may be held up itself.
-    private static final long FRESH_MS = 400;
+    private static final long FRESH_MS = 2 * Heartbeat.USUAL_INTERVAL_MS;
 
     enum Figure {
         PAUSE_MS((seen, reports) -> seen.gauge.mean(0, reports, Vitals::pauseMs)),

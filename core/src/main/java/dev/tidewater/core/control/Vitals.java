@@ -2,6 +2,7 @@ package dev.tidewater.core.control;
 
 import dev.tidewater.core.message.Bottleneck;
 import dev.tidewater.core.message.Effort;
+import dev.tidewater.core.message.WorkerMessage.Heartbeat;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -24,7 +25,7 @@ public record Vitals(
     /// A thread whose own bins take this share of it has little left for a queue.
     static final double BUSY = 0.65;
 
-    private static final long EARLY_US = 150_000;
+    private static final long EARLY_US = Heartbeat.USUAL_INTERVAL_MS * 1_000 * 3 / 4;
 
     /// What a writer waited for in most of some reports.
     public static Bottleneck bottleneck(List<Vitals> reports) {

@@ -17,6 +17,7 @@ import dev.tidewater.core.model.Restoration;
 import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.model.Takeover;
 import dev.tidewater.core.savepoint.SavepointRun;
+import dev.tidewater.core.worker.context.WorkerSettings;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -28,7 +29,7 @@ final class ErasureViews {
     private record Point(long takenMs, int purgedThrough) {}
 
     /// About how long a lane takes to replace its checkpoints, with those that standbys have pinned.
-    private static final long PURGE_MS = 30 * 60_000;
+    private static final long PURGE_MS = WorkerSettings.DEFAULT.pinMs() * 3 / 2;
 
     private final CoordinatorContext context;
 

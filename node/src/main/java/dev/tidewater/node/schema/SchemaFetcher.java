@@ -130,7 +130,9 @@ public final class SchemaFetcher {
         long nowNs = System.nanoTime();
         long dueNs = restDueNs.get();
         if (nowNs - dueNs >= 0 && restDueNs.compareAndSet(dueNs, nowNs + REST_EVERY_NS)) {
-            files.findAll(files.names().stream().filter(name -> !catalog.has(name)).toList())
+            files.findAll(files.names().stream()
+                            .filter(name -> !catalog.has(name))
+                            .toList())
                     .forEach(catalog::add);
         }
     }

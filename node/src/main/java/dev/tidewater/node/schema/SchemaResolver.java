@@ -39,7 +39,7 @@ public final class SchemaResolver implements Runnable, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SchemaResolver.class);
 
     /// How long a worker's question stays open.
-    private static final Duration PATIENCE = Duration.ofSeconds(1);
+    static final Duration QUESTION_TIME = Duration.ofSeconds(1);
 
     private static final Duration POLL = Duration.ofMillis(5);
     private static final long IDLE_MS = 100;
@@ -84,7 +84,7 @@ public final class SchemaResolver implements Runnable, AutoCloseable {
         if (settled.answerTo(want).isEmpty()) {
             waits.note(want);
             news.release();
-            Waits.until(PATIENCE, POLL, () -> settled.answerTo(want).isPresent());
+            Waits.until(QUESTION_TIME, POLL, () -> settled.answerTo(want).isPresent());
         }
         return settled.answerTo(want);
     }

@@ -20,7 +20,7 @@ final class SchemaWaits {
     static final String DENIED = "the registry has no such id";
 
     /// A worker asks again as soon as it has been told to wait.
-    private static final long FORGOTTEN_MS = 5_000;
+    private static final long FORGOTTEN_MS = 5 * SchemaResolver.QUESTION_TIME.toMillis();
 
     /// How often the registry is asked for one id.
     private static final long RETRY_MS = 1_000;

@@ -21,11 +21,13 @@ import java.util.stream.Stream;
 public final class SinkSchemas {
     private SinkSchemas() {}
 
-    /// Registers the schemas that a catalog lacks, and returns the facts to settle. Those include what each id stands for,
+    /// Registers the schemas that a catalog lacks, and returns the facts to settle. Those include what each id stands
+    /// for,
     /// since the stage of a sink's keys reads them again.
     private static List<SchemaFact> register(Config config, Graph version, SchemaCatalog catalog) {
         List<SinkSchema> fresh = version.schemas().written().stream()
-                .filter(sink -> catalog.answerTo(new SchemaWant.Sink(sink.name())).isEmpty())
+                .filter(sink ->
+                        catalog.answerTo(new SchemaWant.Sink(sink.name())).isEmpty())
                 .toList();
         List<SchemaFact> facts = new ArrayList<>();
         if (!fresh.isEmpty()) {

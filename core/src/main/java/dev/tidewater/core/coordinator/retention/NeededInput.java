@@ -4,6 +4,7 @@ import dev.tidewater.core.ledger.BinStatus;
 import dev.tidewater.core.ledger.Checkpoint;
 import dev.tidewater.core.ledger.LaneLedger;
 import dev.tidewater.core.state.CheckpointId;
+import dev.tidewater.core.worker.context.WorkerSettings;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -12,7 +13,8 @@ import java.util.Map;
 /// A pin holds input back for an hour only. A standby has one pin for as long as it runs, so its lane would otherwise
 /// never be trimmed. If it has to load again after that and cannot, [Followers] gives it a new pin.
 public final class NeededInput {
-    static final long PIN_MS = 3_600_000;
+    /// An hour. A standby moves its pin on long before that stops holding input back.
+    static final long PIN_MS = 3 * WorkerSettings.DEFAULT.pinMs();
 
     private record Pin(long writer, CheckpointId checkpoint) {}
 

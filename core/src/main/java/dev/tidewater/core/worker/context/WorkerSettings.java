@@ -1,5 +1,7 @@
 package dev.tidewater.core.worker.context;
 
+import dev.tidewater.core.message.WorkerMessage.Heartbeat;
+
 /// A writer's timing and limits.
 ///
 /// @param heldBytes the most output that its followed bins keep, together
@@ -18,7 +20,7 @@ public record WorkerSettings(
         int sliceItems,
         int pinCheckpoints) {
     public static final WorkerSettings DEFAULT =
-            new WorkerSettings(200, 5_000, 32 << 20, 32 << 20, 64 << 20, 1_000, 512, 20);
+            new WorkerSettings(Heartbeat.USUAL_INTERVAL_MS, 5_000, 32 << 20, 32 << 20, 64 << 20, 1_000, 512, 20);
 
     /// What takes the place of [#sliceItems] in a backlog. Limits on memory are checked between turns, and a usual
     /// slice may write a MiB.
