@@ -47,12 +47,25 @@ Putting `model` below `log` would have saved the package `base`. But `Layout` an
 The order does not make the kernel ignorant of features. `model` and `ledger` still name their stored values, as they must while one job record and one summary hold them all.
 `calls` and `adoption` come after `worker`, whose `AckBarrier` and `EvictionCheck` they use.
 
-## Why `api` keeps its inner packages
+## The engine's packages in `api`
 
-`graph`, `guard`, `sharing`, `table`, `registry`, `json` and `fields` were to leave `api`. They stay, for two reasons.
+`graph`, `guard`, `sharing`, `table` and `registry` are now below `dev.tidewater.internal`, in the same jar. `json` and `fields` stay, since they are the codecs and a job's loader copies them.
 
-- **They cannot leave the module.** The classes that jobs use import all seven: 37 of them import `graph`. Five of the seven import those classes in turn.
-  A second module would form a cycle with `api`, or `api` would depend on it, and jobs would see it as before. `testkit` needs them too, and depends on `api` alone.
-- **A new name would show in old jobs' output.** Before the sixth rules, a job's stack traces keep Tidewater's frames, so a job that sends one replays differently once a frame's class is renamed.
-  `ClassHomes` and `JobTraces` also go by the prefix `dev.tidewater.api.`, to decide which loader has a class and which frames are the job's.
+**A module of their own is not possible without redesign.** By `jdeps`, the classes that jobs use reach 7,300 of the five packages' 7,900 lines, and those use the API in turn.
+A sliding window opens a `Fork`, a table judges a `Failure`, and Avro's codec borrows the guard's stack. Inverting that would put an interface on the event's path, and `testkit` would need a third artifact.
 
+We first left the names too, for fear that old jobs would replay differently, since traces from before the sixth rules keep Tidewater's frames. That was a wrong reason: such a replay differs after any release (plug-1).
+Only two public methods name a moved class, and both are the engine's `Flow.graphOf…`. A jar that was shaded with this release's API has its own `internal`, which `ClassHomes` passes over.
+
+`OldJobsTest` passed with the new names for 6-killed, 6-saved, 5-stopped, 3-killed and 1-stopped, one at a time. A run of all, five at a time on four busy cores, was stopped because its brokers starved.
+
+## Duplicates
+
+| Found | Done |
+|---|---|
+| Five loops that read a varint | `Varints` has the one. Callers keep their short cuts for the usual sizes, and their errors, which rejects repeat. |
+| Five records whose every copy listed up to 16 components | Each lists them once, in `changed`. |
+| `Agenda`, with 842 lines | `AgendaPages` has the pages and `AgendaFormat` the stored form, which leaves 680. |
+| `Stage`'s two constructors, and `ForwardingReader` beside `KafkaReader` | Left. They share a signature and some delegations, but no logic. |
+
+A search for methods, constants and classes that nothing names found none outside the public API.
