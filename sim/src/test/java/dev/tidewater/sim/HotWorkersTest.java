@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -109,6 +110,24 @@ class HotWorkersTest {
         }
     }
 
+    /// Its standbys hedge for it, and lack the time to follow all of its bins for long. So the first plan has to move
+    /// enough of them, and soon.
+    @ParameterizedTest
+    @CsvSource({"4.2, 1.2", "4.4, 1.1"})
+    void soIsOneWhoseStandbysHaveNoTimeToSpare(double hot, double others) {
+        try (LoadedScene scene = warmScene(Extra.ALERTS, true)) {
+            feed(scene, 2, others, others, others, others);
+            long fromMs = scene.nowMs();
+            feed(scene, 5, hot, others, others, others);
+
+            for (String sink : List.of(LoadedScene.ANSWERS, LoadedScene.EXTRAS)) {
+                assertThat(scene.waitMs(sink, 1, fromMs, fromMs + 4_000)).isLessThan(300);
+                assertThat(scene.waitMs(sink, 0.99, fromMs + 2_000, fromMs + 4_000))
+                        .isLessThan(100);
+            }
+        }
+    }
+
     @Test
     void withoutTheAutopilotItKeepsItsBinsAndCarriesItsPartOfTheNextPeak() {
         try (LoadedScene scene = warmScene(Extra.NOTHING, false)) {
@@ -187,6 +206,7 @@ class HotWorkersTest {
             scene.cluster.leaders().getFirst().kill();
             scene.feed(20, 50);
             long plans = scene.leader().plans().size();
+            long fromMs = scene.nowMs();
             feed(scene, 5, 3, 1, 1, 1);
 
             assertThat(scene.leader().status().control().pins())
@@ -195,7 +215,13 @@ class HotWorkersTest {
                     .isNotEmpty()
                     .allMatch(plan ->
                             requireNonNull(plan.reason()).matches("the bins of w1 asked for \\d+% of a thread.*"));
-            assertThat(scene.leader().status().workers().getFirst().bins()).isEqualTo(24);
+            assertThat(scene.leader().moves().stream()
+                            .filter(move -> move.startedMs() != null && move.startedMs() >= fromMs)
+                            .flatMapToInt(move -> move.bins().stream())
+                            .boxed())
+                    .as("the bins that are not pinned, of which one alone is too little to move")
+                    .isSubsetOf(BinSet.range(24, 32).stream().boxed().toList())
+                    .hasSizeGreaterThanOrEqualTo(7);
             assertThat(scene.leader().status().control().hot()).containsOnlyKeys("w1");
 
             var _ = scene.leader().unpin(0, BinSet.EMPTY);

@@ -53,7 +53,10 @@ final class LoadedScene implements AutoCloseable {
         WINDOWS,
         /// A later stage counts those windows, in windows that close at the same times.
         LATER_WINDOWS,
-        LATER_STAGE
+        LATER_STAGE,
+        /// The same behind a function that can have no timers, as the fleet job's alerts are. Standbys hurry to hedge
+        /// for such a stage.
+        ALERTS
     }
 
     /// @param eventNs how long an event's call takes
@@ -69,7 +72,7 @@ final class LoadedScene implements AutoCloseable {
         @Override
         public void define(Flow flow, Params params) {
             var both = flow.source("in", Codecs.strings(), Codecs.strings(), partitioning)
-                    .process("answer", answer());
+                    .process("answer", load.extra() == Extra.ALERTS ? new Answer() : new TimedAnswer());
             var answers = both.fromEvents();
             answers.map(String::valueOf).sink(ANSWERS, Codecs.strings());
             var extras = switch (load.extra()) {
@@ -80,7 +83,7 @@ final class LoadedScene implements AutoCloseable {
                             .keyBy("all", _ -> "all", Codecs.strings(), Codecs.longs())
                             .window("total", Windows.tumbling(Duration.ofMillis(CLOSING_MS)), Aggregate.count())
                             .map(Windowed::endMs);
-                case LATER_STAGE -> answers.keyBy("again", String::valueOf, Codecs.strings(), Codecs.longs());
+                case LATER_STAGE, ALERTS -> answers.keyBy("again", String::valueOf, Codecs.strings(), Codecs.longs());
             };
             extras.map(String::valueOf).sink(EXTRAS, Codecs.strings());
         }
@@ -93,31 +96,31 @@ final class LoadedScene implements AutoCloseable {
                     });
         }
 
-        private KeyedFunction<String, String, Long> answer() {
-            return new KeyedFunction<>() {
-                @Override
-                public List<State> states() {
-                    return List.of(LAST);
-                }
+        private class Answer implements KeyedFunction<String, String, Long> {
+            @Override
+            public List<State> states() {
+                return List.of(LAST);
+            }
 
-                @Override
-                public void onEvent(String value, Context<String, Long> context) {
-                    var _ = context.get(LAST);
-                    context.put(LAST, context.timeMs());
-                    if (load.extra() == Extra.TIMERS) {
-                        context.setTimer((context.timeMs() / CLOSING_MS + 1) * CLOSING_MS, 0);
-                    }
-                    spend.accept(load.eventNs());
-                    context.emit(context.timeMs());
+            @Override
+            public void onEvent(String value, Context<String, Long> context) {
+                var _ = context.get(LAST);
+                context.put(LAST, context.timeMs());
+                if (load.extra() == Extra.TIMERS) {
+                    context.setTimer((context.timeMs() / CLOSING_MS + 1) * CLOSING_MS, 0);
                 }
+                spend.accept(load.eventNs());
+                context.emit(context.timeMs());
+            }
+        }
 
-                @Override
-                public void onTimer(long tag, Context<String, Long> context) {
-                    var _ = context.get(LAST);
-                    spend.accept(load.dueNs());
-                    context.emit(context.timeMs());
-                }
-            };
+        private final class TimedAnswer extends Answer {
+            @Override
+            public void onTimer(long tag, Context<String, Long> context) {
+                var _ = context.get(LAST);
+                spend.accept(load.dueNs());
+                context.emit(context.timeMs());
+            }
         }
     }
 

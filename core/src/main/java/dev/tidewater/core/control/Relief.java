@@ -43,6 +43,9 @@ final class Relief {
     /// Events that take this share of a thread are about to queue, though they may not be late yet.
     private static final double SATURATED = 0.85;
 
+    /// See [#loadOf].
+    private static final double SURGE_LOAD = 1.3;
+
     /// A thread that has been busy for less time is hot only in a surge.
     private static final long SURE_MS = 500;
     /// One that is neither late nor saturated has to be busy for so long.
@@ -136,7 +139,7 @@ final class Relief {
         List<Stuck> stuck = new ArrayList<>();
         for (Watched writer : due) {
             writer.dueMs = nowMs + (writer.verdict == null ? VAIN_MS : RECONSIDER_MS);
-            double load = writer.gauge.load();
+            double load = loadOf(writer);
             if (leastLoad >= Shedding.ceiling(writer.verdict, load)) {
                 continue;
             }
@@ -150,7 +153,7 @@ final class Relief {
             List<Remedy.Handful> handfuls = shedding.handfuls();
             if (!handfuls.isEmpty()) {
                 writer.dueMs = nowMs + RECONSIDER_MS;
-                remedies.add(new Remedy.Hand(writer.slot, writer.verdict != null, load, handfuls));
+                remedies.add(new Remedy.Hand(writer.slot, writer.verdict != null, writer.gauge.load(), handfuls));
                 handfuls.forEach(handful -> note(writer, handful.lane(), handful.bins(), nowMs));
                 loads.putAll(shedding.given());
                 shedding.given()
@@ -167,6 +170,16 @@ final class Relief {
         if (!stuck.isEmpty() && nowMs - copiedMs >= BETWEEN_COPIES_MS) {
             copy(stuck, takers, nowMs, remedies);
         }
+    }
+
+    /// A surge's first reports show that it fills the thread, but not by how much. Either error would move too few
+    /// bins, and a second plan finds the standbys cold. So about half of them go. See `journal/late-relief.md`.
+    private static double loadOf(Watched writer) {
+        Gauge gauge = writer.gauge;
+        boolean isUnmeasured = writer.verdict == null
+                && gauge.busyReports() < gauge.covering(SURE_MS)
+                && gauge.share(2, Effort::eventsUs) >= Shedding.FULL;
+        return isUnmeasured ? SURGE_LOAD : gauge.load();
     }
 
     private void note(Watched from, LaneId lane, BinSet bins, long nowMs) {

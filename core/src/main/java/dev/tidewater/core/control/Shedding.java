@@ -28,6 +28,9 @@ final class Shedding {
     /// A hot writer keeps its bins unless that much load can go.
     private static final double LEAST_RELIEF = 0.05;
 
+    /// Takers are filled up to [#HOT] in so many rounds.
+    private static final int LEVELS = 16;
+
     private record Route(LaneId lane, Slot to, boolean isWarm) {}
 
     private record Ranked(OwnedBin bin, boolean hasMoved, int heaviness, double place) {}
@@ -134,18 +137,27 @@ final class Shedding {
         return Math.min(left > FULL ? HOT : ROOMY, left - LEAST_RELIEF);
     }
 
+    /// The takers fill up alike. Early reports understate a surge, and one that was filled first would be the next to
+    /// be hot.
     private void handOver(boolean haveMoved, boolean toWarm) {
+        for (int level = 1; verdict == null && level < LEVELS; level++) {
+            handOver(haveMoved, toWarm, HOT * level / LEVELS);
+        }
+        handOver(haveMoved, toWarm, Double.MAX_VALUE);
+    }
+
+    private void handOver(boolean haveMoved, boolean toWarm, double level) {
         staying.removeIf(ranked -> {
+            if (ranked.hasMoved() != haveMoved || !mayGo(ranked)) {
+                return false;
+            }
             OwnedBin bin = ranked.bin();
             Slot to = (toWarm ? bin.warm() : bin.cold())
                     .stream()
                             .filter(takers::containsKey)
                             .min(Comparator.comparingDouble(this::loadOf))
                             .orElse(null);
-            if (to == null
-                    || ranked.hasMoved() != haveMoved
-                    || !mayGo(ranked)
-                    || loadOf(to) + burden(bin) > ceiling(verdict, left)) {
+            if (to == null || loadOf(to) >= level || loadOf(to) + burden(bin) > ceiling(verdict, left)) {
                 return false;
             }
             given.put(to, loadOf(to) + burden(bin));

@@ -18,6 +18,7 @@ import dev.tidewater.core.ledger.Marks;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.ledger.Transfer;
 import dev.tidewater.core.message.WorkerMessage.Followed;
+import dev.tidewater.core.model.Stage;
 import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.plan.Step;
 import dev.tidewater.core.wire.SourceTime;
@@ -45,6 +46,8 @@ public final class Move {
     /// For how long a destination may take to get ready before its overload ends a step that only evens out load.
     private static final long OVERLOAD_MS = 10_000;
     private static final long MISJUDGED_MS = 2_500;
+    /// A standby fetches in large batches, so one that keeps up is this far behind at times.
+    private static final long LEVEL_MS = 150;
     /// How often a step that has copied ahead is looked at. A plan may have thousands, and wait for minutes.
     private static final long RESTING_MS = 1_000;
 
@@ -71,6 +74,7 @@ public final class Move {
     private final Plan plan;
     private final int index;
     private final Step step;
+    private final boolean isInSource;
     private final Lane lane;
     private final Expiry expiry;
     private final Roster roster;
@@ -122,6 +126,7 @@ public final class Move {
         this.plan = cluster.plan(planId).plan();
         this.index = index;
         this.step = plan.steps().get(index);
+        this.isInSource = ledger.layout().stage(step.lane().stage()).kind() == Stage.Kind.SOURCE;
         this.lane = lane;
         this.roster = roster;
         this.loads = loads;
@@ -386,7 +391,7 @@ public final class Move {
             lacksCapacity = true;
             setAsideMs = requireNonNullElse(setAsideMs, clock.nowMs());
             return new Wait(Phase.COPYING, waitingFor);
-        } else if (!(followed.ready().containsAll(bins) || isNearEnough(followed))
+        } else if (!(followed.ready().containsAll(bins) || isNearEnough(followed) || isLevelStandby(bins, followed))
                 || wouldSetBack(bins, followed)
                 || !roster.isResponsive(to)) {
             long missingMb = Math.ceilDiv(followed.missingBytes(), 1 << 20);
@@ -417,8 +422,7 @@ public final class Move {
 
     /// The autopilot chooses standbys by figures that are some seconds old, and chooses again if one gets no nearer.
     private boolean isMisjudged(Followed followed) {
-        return plan.kind() == Plan.Kind.AUTOPILOT
-                && step.toStandby()
+        return isForSurge()
                 && phase == Phase.COPYING
                 && phaseMs() > MISJUDGED_MS
                 && followed.behindMs() != null
@@ -440,7 +444,7 @@ public final class Move {
     private long handoffMs() {
         Member source = roster.find(step.from());
         boolean isSlow = plan.kind() == Plan.Kind.RELIEF && source != null && roster.isDemoted(source);
-        return isSlow || (plan.kind() == Plan.Kind.AUTOPILOT && step.toStandby()) ? Tenure.PASSED : plan.plannedMs();
+        return isSlow || isForSurge() ? Tenure.PASSED : plan.plannedMs();
     }
 
     /// A pause lets the steps under way finish, but one with a named time only waits until it is committed.
@@ -486,6 +490,23 @@ public final class Move {
                 && behindMs < 2 * sourceLagMs()
                 && catchUp.isGaining()
                 && followed.outdated().intersect(step.bins()).isEmpty();
+    }
+
+    /// A standby that has only just kept up with a hot owner's events would show nothing more by catching up, and the
+    /// owner's queue would grow meanwhile.
+    private boolean isLevelStandby(BinSet bins, Followed followed) {
+        Long behindMs = followed.behindMs();
+        return isForSurge()
+                && isInSource
+                && behindMs != null
+                && Math.max(behindMs, followed.standbyBehindMs()) <= LEVEL_MS
+                && followed.warm().containsAll(bins)
+                && followed.outdated().intersect(bins).isEmpty();
+    }
+
+    /// Whether it hands a hot writer's bins to their standby.
+    private boolean isForSurge() {
+        return plan.kind() == Plan.Kind.AUTOPILOT && step.toStandby();
     }
 
     /// Whether a follower in a long backlog has yet to reach what has been sent. A replay gets no checkpoint, so bins

@@ -152,7 +152,7 @@ public final class Hedger {
                     && called.stream().anyMatch(channel -> channel.passesWindows() && channel.concerns(cursor));
             cursor.setHedging(isUrgent);
             if (isUrgent && !context.state().isFull()) {
-                context.scheduler().submit(Share.LATER_STAGES, cursor::advanceHedged);
+                context.scheduler().submit(Share.HEDGES, cursor::advanceHedged);
             }
         }
     }

@@ -134,7 +134,7 @@ public final class HeadwayMeter {
         Scheduler.Use events = scheduler.use(Share.EVENTS);
         Scheduler.Use background = scheduler.use(Share.LATER_STAGES, Share.TIMERS, Share.DRAFTS);
         Scheduler.Use passing = scheduler.use(Share.LOADS, Share.REPLAYS, Share.FOLLOWERS);
-        Scheduler.Use standbys = scheduler.use(Share.STANDBYS);
+        Scheduler.Use standbys = scheduler.use(Share.HEDGES, Share.STANDBYS);
         long ownNs = Math.max(0, spanNs - idleNs - standbys.ns());
         double stretch = ownNs / (double) Math.max(1, events.ns() + background.ns() + passing.ns());
         long deniedNs = Math.max(0, spanNs - idleNs - diskNs - ranNs);

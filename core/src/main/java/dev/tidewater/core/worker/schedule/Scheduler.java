@@ -159,6 +159,9 @@ public final class Scheduler {
             RunQueue queue = queues[i];
             if (queue.size() > 0 && (i >= from || queue.share == Share.LOADS)) {
                 worked |= serve(queue, mode == Mode.FRESH && queue.share != Share.EVENTS, true);
+                if (queue.share == Share.FOLLOWERS && queue.size() > 0) {
+                    slicedNs = LONGEST_NS;
+                }
                 if (i >= from && !hasTime()) {
                     firstShare = i + 1;
                     from = queues.length;

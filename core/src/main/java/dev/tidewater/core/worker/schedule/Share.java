@@ -16,6 +16,9 @@ public enum Share {
     DRAFTS(250),
     /// Bins that catch up for a move, while their owner still sends for them.
     FOLLOWERS(250),
+    /// Standbys that send for a late owner. Beside followers these get only their least part, since a move may be what
+    /// ends the owner's delay. See `journal/late-relief.md`.
+    HEDGES(1_000),
     /// These get their slice only in a duty cycle that has had no other work.
     STANDBYS(200);
 

@@ -127,6 +127,22 @@ class SchedulerTest implements Clock {
                 .forEach((name, part) -> assertThat(partOf(name)).as(name).isCloseTo(part, within(0.01)));
     }
 
+    /// The move that a follower catches up for may be what ends the need to hedge.
+    @ParameterizedTest
+    @CsvSource({"true, 0.1", "false, 1"})
+    void hedgesGetOnlyATenthBesideAFollower(boolean hasFollower, double expected) {
+        while (nowNs < 1_000 * MS) {
+            cycle(Mode.FRESH, () -> {
+                submit(Share.HEDGES, "hedge", 50 * US);
+                if (hasFollower) {
+                    submit(Share.FOLLOWERS, "follower", 50 * US);
+                }
+            });
+        }
+
+        assertThat(partOf("hedge")).isCloseTo(expected, within(0.01));
+    }
+
     @Test
     void withNoFreshEventsEachTaskGetsOneFullTurn() {
         List<Integer> granted = new ArrayList<>();
