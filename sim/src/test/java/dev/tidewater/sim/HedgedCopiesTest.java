@@ -21,7 +21,9 @@ import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.sim.cluster.Node;
 import dev.tidewater.sim.cluster.Setup;
+import dev.tidewater.testing.KnownBug;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -35,12 +37,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HedgedCopiesTest {
     private static final String INPUT = "input";
     private static final String DRIFTED = INPUT + " and more";
+    /// It sends the later stage nothing.
+    private static final String SILENT = "silent";
+    /// A sound copy sends it more records than an owner keeps the digests of.
+    private static final String FLOOD = "flood";
 
     private static final long WINDOW_MS = 5_000;
 
     private enum Outcome {
         SOUND,
         DRIFTING,
+        OMITTING,
         FAILING
     }
 
@@ -67,7 +74,7 @@ class HedgedCopiesTest {
             in.window("count", Windows.tumbling(Duration.ofMillis(WINDOW_MS)), Aggregate.count())
                     .map(_ -> closed())
                     .sink("windows", Codecs.strings());
-            in.map(value -> value.equals(INPUT) ? outcome() : value)
+            in.flatMap("pass", HedgedCopiesTest.this::passOn)
                     .keyBy("again", _ -> "all", Codecs.strings(), Codecs.strings())
                     .sink("later", Codecs.strings());
         }
@@ -81,10 +88,20 @@ class HedgedCopiesTest {
         return "closed";
     }
 
-    private String outcome() {
+    private List<String> passOn(String value) {
+        return switch (value) {
+            case INPUT -> outcome();
+            case SILENT -> List.of();
+            case FLOOD -> copies == Outcome.SOUND ? Collections.nCopies(70_000, "") : List.of();
+            default -> List.of(value);
+        };
+    }
+
+    private List<String> outcome() {
         return switch (copies) {
-            case SOUND -> INPUT;
-            case DRIFTING -> DRIFTED;
+            case SOUND -> List.of(INPUT);
+            case DRIFTING -> List.of(DRIFTED);
+            case OMITTING -> List.of();
             case FAILING -> throw new Error("an input near a limit");
         };
     }
@@ -139,9 +156,13 @@ class HedgedCopiesTest {
 
     /// Other events move the lane's time on meanwhile.
     private void passMs(int spanMs) {
+        passMs(spanMs, "other");
+    }
+
+    private void passMs(int spanMs, String value) {
         for (int ms = 0; ms < spanMs; ms += 10) {
             scene.world.scheduler().runFor(10 * MS);
-            scene.send(key, "other");
+            scene.send(key, value);
         }
     }
 
@@ -270,6 +291,31 @@ class HedgedCopiesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aDriftIsReportedEvenIfItsStandbyDiesAtOnce(boolean isOwnerAhead) {
+        driftAndDie(Outcome.DRIFTING, isOwnerAhead, "other", INPUT);
+
+        assertThat(inputsIn("later")).contains(DRIFTED);
+        assertThatDriftIsReported();
+    }
+
+    /// No later record's digest shows it.
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soIsARecordThatItLeavesOut(boolean isOwnerAhead) {
+        driftAndDie(Outcome.OMITTING, isOwnerAhead, SILENT, INPUT);
+
+        assertThatDriftIsReported();
+    }
+
+    @Test
+    @KnownBug(id = "hedge-1", failsWith = "the ledger has the drift")
+    void soIsADriftThatTheOwnerIsFarAheadOf() {
+        driftAndDie(Outcome.DRIFTING, true, SILENT, INPUT, FLOOD);
+
+        assertThatDriftIsReported();
+    }
+
+    /// @param filler the value of the events that follow
+    private void driftAndDie(Outcome standbys, boolean isOwnerAhead, String filler, String... inputs) {
         start(Formats.NEWEST);
         Runnable heal = scene.world
                 .network()
@@ -277,21 +323,22 @@ class HedgedCopiesTest {
                         && scene.cluster.coordinators().stream()
                                 .anyMatch(node -> node.machine().equals(to)));
         (isOwnerAhead ? standby : owner).machine().pause();
-        scene.send(key, INPUT);
+        List.of(inputs).forEach(input -> scene.send(key, input));
         if (isOwnerAhead) {
-            passMs(30);
+            passMs(30, filler);
             standby.machine().resume();
         }
-        copies = Outcome.DRIFTING;
-        passMs(200);
+        copies = standbys;
+        passMs(200, filler);
         standby.kill();
         copies = Outcome.SOUND;
         owner.machine().resume();
         heal.run();
         scene.pass(3);
+    }
 
-        assertThat(inputsIn("later")).contains(DRIFTED);
-        assertThat(ledger.hasDrifted()).isTrue();
+    private void assertThatDriftIsReported() {
+        assertThat(ledger.hasDrifted()).as("the ledger has the drift").isTrue();
         assertThat(scene.problems()).anyMatch(problem -> problem.contains("than a standby has sent"));
     }
 

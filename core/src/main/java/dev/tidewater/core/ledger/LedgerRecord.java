@@ -202,10 +202,23 @@ public sealed interface LedgerRecord {
     /// @param rejections the [Rejections#total] that it knew
     /// @param eventsBeforeMs it has got through the events before this time too, ahead of windows that close
     /// @param lasts for the bins' other holders to compare their copies with
-    record Hedged(long writer, long rejections, BinSet bins, long beforeMs, long eventsBeforeMs, List<Last> lasts)
+    /// @param extents the same, for records that the follower lacks
+    record Hedged(
+            long writer,
+            long rejections,
+            BinSet bins,
+            long beforeMs,
+            long eventsBeforeMs,
+            List<Last> lasts,
+            List<Extent> extents)
             implements LedgerRecord, Versioned {
         /// The last record that is about to be sent to one exchange for a bin.
         public record Last(int bin, Cut.Witness record) {}
+
+        /// The follower is about to tell one exchange that some bins have no further record before a time.
+        ///
+        /// @param ordinals for each bin in turn, that of its next record, which is no earlier
+        public record Extent(int channel, BinSet bins, long beforeMs, List<Long> ordinals) {}
 
         @Override
         public int format() {

@@ -1,5 +1,7 @@
 package dev.tidewater.core.worker.hedge;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidewater.api.ByteWriter;
 import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.bin.Output;
@@ -9,10 +11,12 @@ import dev.tidewater.core.wire.ByteReader;
 import dev.tidewater.core.wire.OutputPosition;
 import dev.tidewater.core.worker.holding.Holding;
 import dev.tidewater.core.worker.output.Outlet;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /// Copies of some bins' records for one exchange, from one time to another. They wait here for the ledger's consent.
 final class Batch {
@@ -23,7 +27,9 @@ final class Batch {
     /// That of its first record, or `beforeMs`.
     private long earliestMs;
 
-    private final BitSet bins = new BitSet();
+    /// For each of its bins, the ordinal of the first record from `beforeMs` on.
+    private final SortedMap<Integer, Long> ends = new TreeMap<>();
+
     private final ByteWriter records = new ByteWriter();
     /// By bin.
     private final Map<Integer, Hedged.Last> lasts = new LinkedHashMap<>();
@@ -41,7 +47,7 @@ final class Batch {
         if (unsentMs >= beforeMs) {
             return;
         }
-        bins.set(holding.number);
+        ends.put(holding.number, requireNonNull(holding.copy()).bin.produced(to.channel));
         long firstOrdinal = acknowledged.ordinals().get(to.channel);
         holding.held.showFrom(to.channel, firstOrdinal, output -> {
             if (output.timeMs >= unsentMs && output.timeMs < beforeMs) {
@@ -50,12 +56,18 @@ final class Batch {
                 output.write(records);
                 Cut.Witness last = new Cut.Witness(to.channel, output.ordinal + 1, output.digest, output.timeMs);
                 lasts.put(holding.number, new Hedged.Last(holding.number, last));
+            } else if (output.timeMs >= beforeMs) {
+                ends.merge(holding.number, output.ordinal, Math::min);
             }
         });
     }
 
     BinSet bins() {
-        return BinSet.copyOf(bins);
+        return BinSet.of(ends.keySet().stream().mapToInt(Integer::intValue));
+    }
+
+    Hedged.Extent extent() {
+        return new Hedged.Extent(to.channel, bins(), beforeMs, List.copyOf(ends.values()));
     }
 
     /// How much of the lane's time its records go back.
@@ -63,8 +75,9 @@ final class Batch {
         return beforeMs - earliestMs;
     }
 
+    /// With about what its [#extent] takes in the ledger.
     int bytes() {
-        return records.length();
+        return records.length() + Long.BYTES * ends.size();
     }
 
     Collection<Hedged.Last> lasts() {

@@ -178,7 +178,8 @@ public final class Hedger {
                     batches.stream().map(Batch::bins).reduce(BinSet.EMPTY, BinSet::union),
                     cursor.frontierMs(),
                     batches.stream().mapToLong(batch -> batch.beforeMs).max().orElseThrow(),
-                    batches.stream().flatMap(batch -> batch.lasts().stream()).toList());
+                    batches.stream().flatMap(batch -> batch.lasts().stream()).toList(),
+                    batches.stream().map(Batch::extent).toList());
             controls.record(claim);
             steps.add(new Step(claim, batches));
         }

@@ -5,6 +5,7 @@ import dev.tidewater.core.ledger.LedgerRecord.Hedged;
 import dev.tidewater.core.worker.holding.Holding;
 import dev.tidewater.core.worker.output.RecentDigests;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.IntConsumer;
@@ -20,7 +21,10 @@ final class HedgeCheck {
     private final IntConsumer onDrift;
     private final Map<Place, Cut.Witness> open = new LinkedHashMap<>();
 
-    /// The bins of `open`, and maybe more.
+    /// For records that a standby had yet to send, the time before which it has said that they do not come.
+    private final Map<Place, Long> boundsMs = new LinkedHashMap<>();
+
+    /// The bins of those two, and maybe more.
     private final BitSet bins = new BitSet();
 
     /// Of the first digest that the open places have not been compared with.
@@ -47,21 +51,66 @@ final class HedgeCheck {
                 unseen = holding.copy().bin.produced(record.channel()) >= record.count() ? 0 : unseen;
             }
         }
+        hedged.extents().forEach(this::onExtent);
+    }
+
+    private void onExtent(Hedged.Extent extent) {
+        Iterator<Long> ordinals = extent.ordinals().iterator();
+        for (int bin : extent.bins().toArray()) {
+            long ordinal = ordinals.next();
+            Holding holding = holdings.get(bin);
+            if (holding != null && holding.copy() != null) {
+                boundsMs.merge(new Place(bin, extent.channel(), (int) ordinal), extent.beforeMs(), Math::max);
+                bins.set(bin);
+                unseen = holding.copy().bin.produced(extent.channel()) > ordinal ? 0 : unseen;
+            }
+        }
     }
 
     /// Judges the places that the copies have reached.
     void advance() {
-        if (open.isEmpty()) {
+        if (open.isEmpty() && boundsMs.isEmpty()) {
             bins.clear();
             return;
         }
-        unseen = sent.showFrom(unseen, (bin, channel, ordinal, digest) -> {
-            Cut.Witness record = bins.get(bin) ? open.remove(new Place(bin, channel, ordinal)) : null;
-            if (record != null) {
-                compare(bin, record, digest);
+        unseen = sent.showFrom(unseen, (bin, channel, ordinal, digest, timeMs) -> {
+            if (bins.get(bin)) {
+                judgeSent(new Place(bin, channel, ordinal), digest, timeMs);
             }
         });
         open.entrySet().removeIf(entry -> judgeUnsent(entry.getKey().bin(), entry.getValue()));
+        boundsMs.entrySet().removeIf(entry -> judgeUnsent(entry.getKey(), entry.getValue()));
+    }
+
+    private void judgeSent(Place place, int digest, long timeMs) {
+        Cut.Witness record = open.remove(place);
+        if (record != null) {
+            compare(place.bin(), record, digest);
+        }
+        Long boundMs = boundsMs.remove(place);
+        if (boundMs != null && timeMs < boundMs) {
+            onDrift.accept(place.bin());
+        }
+    }
+
+    /// Returns whether there is nothing more to learn of a bound on a record that this writer has not sent.
+    private boolean judgeUnsent(Place place, long boundMs) {
+        Holding holding = holdings.get(place.bin());
+        Holding.Copy copy = holding == null ? null : holding.copy();
+        if (holding == null || copy == null) {
+            return holding == null;
+        }
+        long produced = copy.bin.produced(place.channel());
+        int beyond = (int) produced - place.ordinal();
+        if (beyond <= 0) {
+            return holding.frontierMs() >= boundMs;
+        }
+        holding.held.showFrom(place.channel(), produced - beyond, output -> {
+            if (output.ordinal == produced - beyond && output.timeMs < boundMs) {
+                onDrift.accept(place.bin());
+            }
+        });
+        return true;
     }
 
     /// Returns whether there is nothing more to learn of a record that this writer has not sent.
