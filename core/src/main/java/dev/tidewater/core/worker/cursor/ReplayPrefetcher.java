@@ -16,7 +16,7 @@ import java.util.Deque;
 /// cells, and each handful would cost a trip. See `journal/both-copies.md`.
 ///
 /// It only starts reads, and so changes no result.
-final class ReplayScout implements AutoCloseable {
+final class ReplayPrefetcher implements AutoCloseable {
     /// Enough to keep the store's queue full, and so few that their cells are still in memory when they are needed.
     private static final int MOST_COLD = 1024;
 
@@ -31,7 +31,7 @@ final class ReplayScout implements AutoCloseable {
 
     private boolean hasMetGap;
 
-    ReplayScout(ReadAhead records, Foresight foresight, Intake intake, CursorMembers members, Quantum quantum) {
+    ReplayPrefetcher(ReadAhead records, Foresight foresight, Intake intake, CursorMembers members, Quantum quantum) {
         this.records = records;
         this.foresight = foresight;
         this.intake = intake;
