@@ -78,23 +78,6 @@ public class Meter {
 
     /** Of the writers' and the copiers' threads, and of the brokers' threads that serve or fetch. */
     static long[] cpuNs(List<String> pids) throws Exception {
-        long[] sums = new long[3];
-        for (String pid : pids) {
-            try (var tasks = Files.newDirectoryStream(Path.of("/proc", pid, "task"))) {
-                for (Path task : tasks) {
-                    try {
-                        String stat = Files.readString(task.resolve("stat"));
-                        String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ");
-                        long ns = (Long.parseLong(fields[11]) + Long.parseLong(fields[12])) * 10_000_000;
-                        sums[0] += stat.contains("(writer-") ? ns : 0;
-                        sums[1] += stat.contains("(copy-") ? ns : 0;
-                        sums[2] += stat.contains("(data-plane") || stat.contains("(ReplicaFetcher") ? ns : 0;
-                    } catch (java.io.IOException ended) {
-                        // Those threads last.
-                    }
-                }
-            }
-        }
-        return sums;
+        return ThreadCpu.ns(pids, "writer-", "copy-", "data-plane|ReplicaFetcher");
     }
 }

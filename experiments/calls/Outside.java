@@ -122,25 +122,8 @@ public class Outside {
         System.exit(1);
     }
 
-    /** Of the writers' threads, the callers', and those that carry the client. */
+    /** Of the writers' threads, the callers', and those that carry the client. The last come and go, so theirs is a lower bound. */
     static long[] cpuNs(List<String> pids) throws Exception {
-        long[] sums = new long[3];
-        for (String pid : pids) {
-            try (var tasks = Files.newDirectoryStream(Path.of("/proc", pid, "task"))) {
-                for (Path task : tasks) {
-                    try {
-                        String stat = Files.readString(task.resolve("stat"));
-                        String[] fields = stat.substring(stat.lastIndexOf(')') + 2).split(" ");
-                        long ns = (Long.parseLong(fields[11]) + Long.parseLong(fields[12])) * 10_000_000;
-                        sums[0] += stat.contains("(writer-") ? ns : 0;
-                        sums[1] += stat.contains("(calls-") ? ns : 0;
-                        sums[2] += stat.contains("(ForkJoinPool") || stat.contains("(HttpClient") ? ns : 0;
-                    } catch (java.io.IOException ended) {
-                        // The HTTP client's threads come and go, so its figure is a lower bound.
-                    }
-                }
-            }
-        }
-        return sums;
+        return ThreadCpu.ns(pids, "writer-", "calls-", "ForkJoinPool|HttpClient");
     }
 }
