@@ -297,6 +297,9 @@ class Run:
         say("records:", {topic: len(rows) for topic, rows in log.items()})
         return [*self.problems, *self.judge(log, tenures), *model.generations(log, self.layouts)]
 
+    def close(self):
+        self.cluster.kill(*self.cluster.processes)
+
     def judge(self, log, tenures):
         return model.faults(log, self.live, self.confirmed, tenures, lambda row: args.partitioning == "java" and row.key.endswith("7"))
 
@@ -325,7 +328,7 @@ def main(kind):
     except Exception:
         traceback.print_exc()
     finally:
-        run.cluster.kill(*run.cluster.processes)
+        run.close()
     print(["Every promise was kept.", "A promise was BROKEN.", "The run could not be made."][code])
     print("The record is in", run.folder) if code or args.keep else shutil.rmtree(run.folder)
     sys.stdout.flush()

@@ -9,6 +9,7 @@ from confluent_kafka import KafkaException
 from keeping import Keeping
 import disks, payments
 
+DISKS = [*BROKERS, *WORKERS, "stores"]
 FAULTS = os.environ.get("FAULTS", "late_workers,power_of_all,leader,broker_disk,late_workers,power_of_some").split(",")
 
 
@@ -20,7 +21,7 @@ class Together(Asking, Keeping):
         producer = Producer(KAFKA | {"enable.idempotence": True, "partitioner": "murmur2", "topic.metadata.refresh.interval.ms": 2000})
         self.payments, self.faults = payments.Payments(args.seed, producer), itertools.cycle(self.rng.sample(FAULTS, len(FAULTS)))
         self.stores, self.unerased_events = self.cluster.folder / "stores", [f"e{n}" for n in self.rng.sample(range(100), 100)]
-        for name in *BROKERS, *WORKERS, "stores":
+        for name in DISKS:
             disks.create(self.cluster.folder / name)
         del self.cluster.settings["worker-copy-rate"]
         self.cluster.configure({"store": self.stores / "first", "registry": f"http://127.0.0.1:{payments.PORT}"})
@@ -94,7 +95,7 @@ class Together(Asking, Keeping):
         self.await_brokers()
 
     def power_of_all(self):
-        self.cut_power(NODES, [*BROKERS, *WORKERS, "stores"])
+        self.cut_power(NODES, DISKS)
 
     def power_of_some(self):
         nodes = self.rng.sample(BROKERS, self.rng.choice([1, 2, 3])) + self.rng.sample(WORKERS, self.rng.choice([1, 2]))
@@ -126,6 +127,11 @@ class Together(Asking, Keeping):
     def settle(self):
         super().settle()
         self.copy_disks(*WORKERS, *(name for name in BROKERS if self.rng.random() < 0.3 or not (self.folder / f"old-{name}").exists()))
+
+    def close(self):
+        super().close()
+        for name in DISKS:
+            subprocess.run(["umount", "--lazy", self.cluster.folder / name])
 
     def judge(self, log, tenures):
         say(len(payments.Registry.schemas), "schemas,", len(self.erased_events), "bridged keys erased")
