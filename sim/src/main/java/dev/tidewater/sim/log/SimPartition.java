@@ -173,8 +173,9 @@ public final class SimPartition {
         return aborted.get(Math.toIntExact(record.offset()));
     }
 
+    /// As Kafka does, it refuses an offset beyond its end, which a loss can leave somebody with.
     public void trim(long offset) {
-        if (offset > start) {
+        if (offset > start && offset <= end) {
             startsUntil.putIfAbsent(end, start);
             start = offset;
         }
