@@ -1,7 +1,7 @@
 package dev.tidewater.core.bin;
 
 import dev.tidewater.api.*;
-import dev.tidewater.api.graph.*;
+import dev.tidewater.internal.graph.*;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.*;

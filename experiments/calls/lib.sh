@@ -1,6 +1,6 @@
 here=$(cd "$(dirname "${BASH_SOURCE[0]}")" && pwd)
 . "$here/../../testing/fault-scripts/bridges/lib.sh"
-HERE=$WORK/sources; mkdir "$HERE"; cp "$here"/*.java "$HERE"
+HERE=$WORK/sources; mkdir "$HERE"; cp "$here"/{Geo,Outside,ThreadCpu}.java "$HERE"
 URL=http://127.0.0.1:$((P + 950))
 # outside RATE SECONDS [WORKER_PID...]
 outside() {
