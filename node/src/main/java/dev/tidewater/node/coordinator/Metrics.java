@@ -9,6 +9,7 @@ import dev.tidewater.core.coordinator.view.StatusView.WorkerView;
 import dev.tidewater.core.coordinator.view.StuckView;
 import dev.tidewater.core.coordinator.view.TopView;
 import dev.tidewater.core.message.Account;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.schema.SchemasView;
 import dev.tidewater.core.state.StoreUse;
 import io.prometheus.metrics.model.snapshots.Labels;
@@ -39,6 +40,7 @@ final class Metrics {
         metrics.one("leader", "Whether this coordinator leads.", bit(figures.isPresent()));
         figures.ifPresent(known -> {
             metrics.cluster(known.status());
+            metrics.versions(known.status().upgrades());
             metrics.schemas(known.schemas());
             metrics.adoptions(known.backlogs());
             metrics.erasures(known.erasures());
@@ -119,6 +121,14 @@ final class Metrics {
             waited.add(labels, call.waitedMs() / 1000);
             failures.add(labels, call.worst().failures());
         }
+    }
+
+    private void versions(StatusView.UpgradesView upgrades) {
+        one(
+                "job_version",
+                "The number of the job's newest version.",
+                JobVersion.newestOf(upgrades.versions()).number());
+        one("job_version_lanes_pending", "Lanes that have no checkpoint yet that shows it.", upgrades.lanesPending());
     }
 
     private void erasures(List<ErasureView> erasures) {

@@ -10,6 +10,7 @@ import dev.tidewater.core.coordinator.view.StatusView;
 import dev.tidewater.core.coordinator.view.StuckView;
 import dev.tidewater.core.coordinator.view.TopView;
 import dev.tidewater.core.message.StageWait;
+import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.schema.SchemasView;
 import dev.tidewater.node.http.Reply;
 import java.util.Arrays;
@@ -48,6 +49,11 @@ class MetricsTest {
 
         assertThat(lines(inputs)).contains("tidewater_inputs_stuck 4.0", "tidewater_inputs_parked 2.0");
         assertThat(lines(List.of())).contains("tidewater_inputs_stuck 0.0", "tidewater_inputs_parked 0.0");
+    }
+
+    @Test
+    void aRolloutShowsItsVersionAndTheLanesThatLackIt() {
+        assertThat(lines(List.of())).contains("tidewater_job_version 2.0", "tidewater_job_version_lanes_pending 3.0");
     }
 
     @Test
@@ -95,7 +101,7 @@ class MetricsTest {
     }
 
     private static StatusView status(List<StuckView> stuck) {
-        var upgrades = new StatusView.UpgradesView(List.of(), 0, 0);
+        var upgrades = new StatusView.UpgradesView(List.of(new JobVersion(2, "id", 0)), 3, 0);
         return new StatusView(
                 "job",
                 "c",
