@@ -28,6 +28,24 @@ Only coordinators look after that copy. Otherwise 400 workers would each read it
 `experiments/rollout/Rollout.java` does what the chart does, with an unpacked release and a producer that never stops. It replaces the nodes with a new image before and after `apply`,
 has the store lose the first jar, kills a worker, resizes, rolls back, and restores under nodes that have a later jar or none. It checks every output against the input. No kubelet was involved.
 
-Its first whole run passed with 35,329 inputs. The commands were not timed, and neither were large jars, which a node holds in its heap while it fetches them.
+Its first whole run passed with 35,329 inputs.
 
 `apply` first waited for its version to run, always. A lane records a version only with its next checkpoints, so a test whose worker never takes any waited for good. Waiting is now an option, as for `upgrade`.
+
+## In the simulator
+
+The command blocks, and the simulator has neither jars nor images. So the run with everything shares only the command's decision, which is `Release`, and the leader's side.
+Two rivals give it about once a second through all events and faults, and each command arrives up to 3 s after the versions were read. Some upgrades come during moves, and some kill the leader. Each edition must become one version.
+
+The 24 seeds from 1030000000 on and the 12 from 1530000000 on passed. All had an upgrade, 22 a resize, 14 a restore and 26 a loss. The first finds both planted faults.
+
+## What it costs
+
+`experiments/rollout/cost` applies jars of random files of 5 kB to a job with one worker of 1 GB. These are seconds of processor time in two rounds, on a machine whose load was three times its cores.
+
+| Jar | The command, for a new jar | The nodes meanwhile | The command, for the same jar |
+|---|--:|--:|--:|
+| 10 MB in 2,000 files | 9.0, 9.2 | 4.9, 2.9 | 7.4, 9.1 |
+| 100 MB in 20,000 files | 10.0, 10.2 | 7.2, 6.1 | 10.1, 9.6 |
+
+Most of the command's time does not depend on the jar. A node holds a jar in its heap while it fetches it, and jars of over 100 MB were not tried.

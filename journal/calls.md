@@ -47,11 +47,34 @@ A probe has no value in it, and its interval triples. A caller echoes only the l
 | 5,000 | 299, 1,514, 1,531 | 2,378 to 3,934 | 81 to 92 | 17 to 19 | 228 to 239 |
 
 Writers and callers took the same time in all at both rates, so their cost follows requests to Kafka, and not calls. No call was repeated.
-At 5,000 a second all 200 places were taken, and the waits are presumably those of a backlog from the cold start. A warm job has not been timed.
+At 5,000 a second all 200 places were taken, and the waits are presumably those of a backlog from the cold start.
 A call takes five appends in a row (input, exchange, request, answer, exchange) before its output, and twice waits for a frontier. An ordinary sink on such a cluster had a p50 of 17 to 22 ms.
 
 Bursts of 10,000 and 100,000 calls, on two overloaded cores, took the writers 504 and 218 µs a call, and the callers 102 and 49. So ten times the open calls cost less than ten times as much.
 That service was starved, and went on with requests that had timed out. It had up to 1,169 at once, which shows that `inFlight` bounds the client, and not the work that a service fails to drop.
+
+### Why 5,000 a second were slow
+
+We suspected the operator, which has four cells and three timers for each call. `experiments/calls/cost` runs it alone in a `BinRunner`, with cells on the heap. These are the thread's µs for a call in one run, and each call allocates about 7 kB.
+
+| Open calls | 100 | 1,000 | 10,000 | 100,000 |
+|---|--:|--:|--:|--:|
+| Over 1,000 keys | 7.0 | 7.7 | 9.5 | 10.5 |
+| Of one key | 4.7 | 5.9 | 8.7 | 11.3 |
+
+That is a twentieth of a core at 5,000 a second, so the guess was wrong. A profile of the writers had no peak either. The next runs left HTTP out: the client only waits for 10 ms.
+They had one broker, two workers with standbys and 100 places, on four cores of a machine whose load was two to three times its cores. Each row is one run, of which the second half is timed.
+
+| Calls a second | p50, ms | p99, ms | Writers, µs a call | Callers | p50 in each tenth of the run, ms |
+|--:|--:|--:|--:|--:|---|
+| 500, for 50 s | 54 | 88 | 1,315 | 230 | 308, 165, 153, 112, 71, 56, 60, 53, 53, 50 |
+| 5,000, for 70 s | 64 | 114 | 132 | 23 | 10,794, 10,691, 5,626, 2,519, 113, 75, 65, 57, 60, 64 |
+
+So the seconds are a backlog from the start, which took half a minute to end. After that, ten times the calls wait a fifth longer and take the same processor time. Nothing was changed.
+
+**A warm job with HTTP at 5,000 a second has still not been timed.** The JDK's client alone needs over a core for that, and its one run on those four cores did not finish within a minute of its input's end.
+Three runs without HTTP and at a load of four to eight times the cores were far worse too: a p50 of 3.3 s at 5,000 a second, one that never finished, and one at 500 a second whose output came a minute late.
+The second's workers logged stalls at ordinary places, as starved threads do. The others' logs were not kept.
 
 ## Checks
 
@@ -67,4 +90,4 @@ That service was starved, and went on with requests that had timed out. It had u
 - Callers are as many as the exchange lanes that the job began with, which is one for up to 15 lanes. A resize adds none.
 - Back pressure stops at the log. Behind a slow service, requests and open calls grow on disk, and nothing drops a call for its age.
 - Results wait for a job's whole history, and a second time for a bridge's lateness.
-- No run has erasures and calls together, apart from one in `JobTester`.
+- The simulator has no run with both erasures and calls. The [check from outside](outside-check-0.7.0.md) has.

@@ -37,6 +37,9 @@ The list of keys has to be kept, for replays and restores. It therefore holds th
 
 The right output of the run with everything splits each key's input at its erasures, and treats each part as a new key. `experiments/erasure` checks a real cluster with Kafka's own clients.
 
+The seeds find all six planted faults, but neither kind of run is enough by itself. Forty seeds of the run with everything from 1020000000 on found four.
+A bin that runs ahead past an erasure needs seed 700000051, and an erasure that overtakes an earlier savepoint needs 700000127.
+
 ## Measurements
 
 `experiments/erasure/run RELEASE FOLDER cells` erases from one bin of the real storage engine, with 64 MiB of memory and cells of 100 bytes. These are ms of CPU time, as the range of three runs on a busy AMD EPYC machine. Only the removal holds input up.

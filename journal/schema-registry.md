@@ -72,11 +72,20 @@ We took new schemas to be rare, so the leader connected anew and read the whole 
 `chaos --job schemas` registers one every second. A replay then took 38 s, and a lane did not reach its next record of garbage within a minute, which failed the run.
 The leader now keeps its connection and its place, and a worker that finds one schema in the store loads the rest. The same seed then passed its 24 faults. The two changes were not timed apart.
 
-### No real registry
+### The mock, and a real registry
 
-Apicurio 2.3.1 is in Maven Central, but one of its libraries is not. We found neither Confluent's Java packages there, nor any registry in conda-forge or Debian.
+We found neither Confluent's Java packages in Maven Central, nor any registry in conda-forge or Debian.
 The tests therefore use a mock of the documented API. As a check on both, `Cross.java` has Confluent's client for Node read our Avro and our Protobuf with an import, and our codecs read what it writes. All four agreed.
-That a real registry takes a compiled Protobuf file rests on that client sending one too. `experiments/rollout` runs generated Protobuf classes from a jar, against the mock behind TLS with a client certificate.
+`experiments/rollout` runs generated Protobuf classes from a jar, against the mock behind TLS with a client certificate.
+
+Apicurio's application is in Maven Central as a library. Releases 2.3.1 and 2.2.1 lacked parts that they need. Release 2.1.5 runs on Java 17 once Quarkus 2.2.3 has built it, with its library for JSON Schema left out.
+`testing/outside-check/own-jobs/real-registry.py` took a job through 47 Avro and Protobuf schemas there, an id that came late, `give-up`, `rejects retry`, two upgrades, a crash and `verify`. Each of 2,400 inputs counted once. It found two things that the mock had hidden:
+
+- **An incompatible schema is refused with the error code 0.** We took that for a proxy's answer, and hid the reason. That is mended.
+- **That release refuses a compiled Protobuf file,** so it takes no Protobuf sink. The command says so, and nothing changes. Confluent's clients for Python and .NET [meet the same refusal](https://github.com/Apicurio/apicurio-registry/issues/2440), and [later releases](https://github.com/Apicurio/apicurio-registry/pull/7212) read such files.
+  Printing a file's source would suit it. But that needs a printer of our own, whose text Confluent's registry might not match with what a subject has, and we could not test that.
+
+No real registry has therefore taken a Protobuf sink's schema, and neither Confluent's nor Karapace has been tried.
 
 ## Sending rejects again
 
