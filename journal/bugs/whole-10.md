@@ -8,5 +8,6 @@
   If the logbook shows no loss, the leader still fails, since it would act on a wrong state.
 - **Fix, for the cluster's ledger.** Coordinators elect a leader on what is left, and it lets no lane go. That is then an ordinary loss of this ledger, of which the acceptance restores the versions from the store. A summary follows the acceptance's record.
   Versions that are left without their predecessors are forgotten first. Otherwise a job with versions 2 and 3 came out with version 3 twice.
+- **A fault of that fix.** A broker that has just become the leader can tell an end from before the summary. The coordinator then took a sound ledger for one without its start, and failed (seed 221 of `sim/shrink`). It now starts afresh when it meets that summary (`TrimmedLedgerTest`).
 - **Not chosen.** The first coordinator could append a summary of nothing. A ledger that somebody has merely trimmed would then lose its versions in silence.
 - **Test.** `LostSummariesTest`. Neither fix has run on real brokers.

@@ -147,6 +147,10 @@ public final class LedgerCursor<R> {
         records.advance();
         position = read.offset() + 1;
         if (read.record() instanceof Summary summary) {
+            if (lacksStart && summary.foldsTo() >= start) {
+                // A broker that had just become the leader has told too early an end.
+                throw new TrimmedException(partition + " has a summary after all, from which to read it anew", start);
+            }
             summaryOffset = read.offset();
             summarizedTo = Math.max(summarizedTo, summary.foldsTo());
         }

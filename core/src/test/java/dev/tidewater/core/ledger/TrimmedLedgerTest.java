@@ -128,6 +128,20 @@ class TrimmedLedgerTest {
                 .hasMessageContainingAll(partition.toString(), "no summary");
     }
 
+    /// To the reader, the second part is what a new leader has yet to count as replicated.
+    @Test
+    void aReaderOfWhatIsLeftStartsAfreshIfASummaryComesAfterAll() {
+        writeFirstPart();
+        topics.starts.put(partition, 6L);
+        var _ = reader.readingRemains();
+        readOn();
+        assertThat(reader.lacksStart()).isTrue();
+
+        writeSecondPart();
+
+        assertThatThrownBy(this::readOn).isInstanceOf(TrimmedException.class);
+    }
+
     @ParameterizedTest
     @CsvSource({"0, 0", "1, 1", "5, 1", "6, 2", "10, 2"})
     void historyLosesOnlyTheTenuresThatEndedBeforeItsFirstSummary(long start, int lost) {
