@@ -123,13 +123,20 @@ public final class CompilerAdvice {
             "SendLink*",
             "SinkLink*");
 
-    public static final List<String> FLAGS = Stream.of(
+    private static final List<String> COMMANDS = Stream.of(
                     Stream.of("quiet"),
                     APART.stream().map("dontinline,dev.tidewater."::concat),
                     INLINED.stream().map("inline,dev.tidewater."::concat),
                     EARLY.stream().map("CompileThresholdScaling,dev.tidewater.core.bin.%s::*,0.1"::formatted))
             .flatMap(commands -> commands.map("-XX:CompileCommand="::concat))
             .toList();
+
+    /// By default a method is not inlined once it has been compiled to 2,500 bytes, which the collector's barriers soon
+    /// fill. The cuts above keep the results small enough. See `journal/event-budget.md`.
+    private static final String INLINE_COMPILED = "-XX:InlineSmallCode=8000";
+
+    public static final List<String> FLAGS =
+            Stream.concat(COMMANDS.stream(), Stream.of(INLINE_COMPILED)).toList();
 
     private CompilerAdvice() {}
 }
