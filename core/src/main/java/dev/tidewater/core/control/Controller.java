@@ -38,11 +38,11 @@ public final class Controller {
     private final Forecast forecast;
     private final Demand demand = new Demand();
     private final Demotions demotions = new Demotions();
-    private final Map<Slot, Watched> watched = new HashMap<>();
+    private final Map<Slot, WriterHistory> watched = new HashMap<>();
     /// When each worker that has no bins is to be filled.
     private final Map<String, Long> fillsMs = new HashMap<>();
 
-    private long choresMs = Watched.NEVER;
+    private long choresMs = WriterHistory.NEVER;
     private long usualP99Ms;
     private List<Limit> limits = List.of();
     private Map<String, Double> hot = Map.of();
@@ -77,7 +77,7 @@ public final class Controller {
     }
 
     public void onReport(Slot slot, long writer, Vitals report) {
-        watched.computeIfAbsent(slot, Watched::new).onReport(writer, report);
+        watched.computeIfAbsent(slot, WriterHistory::new).onReport(writer, report);
     }
 
     /// Takes in that a worker is demoted for a reason that its reports do not show.
@@ -95,18 +95,18 @@ public final class Controller {
     }
 
     /// How much of its work a slow writer is to keep, or null if it has not been found slow.
-    public @Nullable Verdict verdictOn(Slot slot) {
-        Watched writer = watched.get(slot);
+    public @Nullable Slowness verdictOn(Slot slot) {
+        WriterHistory writer = watched.get(slot);
         return writer == null ? null : writer.verdict;
     }
 
     /// To be called at least as often as each writer reports. It counts on the remedies being carried out.
     public List<Remedy> review(Fleet fleet, long nowMs) {
-        List<Watched> writers = new ArrayList<>();
-        List<Watched> sound = new ArrayList<>();
+        List<WriterHistory> writers = new ArrayList<>();
+        List<WriterHistory> sound = new ArrayList<>();
         usualP99Ms = fleet.usualP99Ms();
         for (Fleet.Seat seat : fleet.seats()) {
-            Watched writer = watched.computeIfAbsent(seat.slot(), Watched::new);
+            WriterHistory writer = watched.computeIfAbsent(seat.slot(), WriterHistory::new);
             writer.onSeat(seat, nowMs);
             writers.add(writer);
             if (seat.bins() > 0 && !isDemoted(writer)) {
@@ -138,11 +138,11 @@ public final class Controller {
         return remedies;
     }
 
-    private boolean isDemoted(Watched writer) {
+    private boolean isDemoted(WriterHistory writer) {
         return demotions.contains(writer.slot.worker());
     }
 
-    private List<Watched> takers(List<Watched> writers, Peers peers) {
+    private List<WriterHistory> takers(List<WriterHistory> writers, Peers peers) {
         return writers.stream()
                 .filter(writer ->
                         writer.seat.accepts() && !isDemoted(writer) && diagnosis.isPunctual(writer.gauge, peers))
@@ -150,8 +150,13 @@ public final class Controller {
     }
 
     private void judge(
-            Watched writer, Fleet fleet, List<Watched> writers, Peers peers, long nowMs, List<Remedy> remedies) {
-        if (writer.seat.bins() == 0 || !writer.seat.isJudged() || writer.verdict == Verdict.CRIPPLED) {
+            WriterHistory writer,
+            Fleet fleet,
+            List<WriterHistory> writers,
+            Peers peers,
+            long nowMs,
+            List<Remedy> remedies) {
+        if (writer.seat.bins() == 0 || !writer.seat.isJudged() || writer.verdict == Slowness.CRIPPLED) {
             return;
         }
         Finding finding = diagnosis
@@ -162,7 +167,7 @@ public final class Controller {
         }
         if (writer.verdict == null || finding.verdict().compareTo(writer.verdict) > 0) {
             writer.verdict = finding.verdict();
-            writer.dueMs = Watched.NEVER;
+            writer.dueMs = WriterHistory.NEVER;
         }
         if (demotions.add(writer.slot.worker(), nowMs)) {
             remedies.add(new Remedy.Demote(writer.slot.worker(), finding.reason()));
@@ -170,14 +175,14 @@ public final class Controller {
     }
 
     /// Most workers cannot be slow, and one that does its work late is better than none if the others are full.
-    private boolean maySpare(Finding finding, List<Watched> writers, Peers peers) {
+    private boolean maySpare(Finding finding, List<WriterHistory> writers, Peers peers) {
         return 2 * writers.stream().filter(this::isDemoted).count() < writers.size() - 1
-                && (finding.verdict() != Verdict.ERRATIC || peers.meanLoad(1) <= Shedding.ROOMY);
+                && (finding.verdict() != Slowness.ERRATIC || peers.meanLoad(1) <= Shedding.ROOMY);
     }
 
-    private Diagnosis.Standbys standbysOf(Watched owner, Fleet fleet, long nowMs) {
+    private Diagnosis.Standbys standbysOf(WriterHistory owner, Fleet fleet, long nowMs) {
         List<Fleet.OwnedBin> bins = fleet.binsOf(owner.slot);
-        List<Watched> standbys = bins.stream()
+        List<WriterHistory> standbys = bins.stream()
                 .flatMap(bin -> Stream.concat(bin.warm().stream(), bin.cold().stream()))
                 .distinct()
                 .map(watched::get)
@@ -188,18 +193,18 @@ public final class Controller {
                 standbys, bins.stream().noneMatch(bin -> bin.warm().isEmpty()));
     }
 
-    private void reinstate(List<Watched> writers, Peers peers, long nowMs, List<Remedy> remedies) {
+    private void reinstate(List<WriterHistory> writers, Peers peers, long nowMs, List<Remedy> remedies) {
         List<String> demoted = demotions.workers();
         boolean areNeeded = !demoted.isEmpty() && peers.meanLoad(0) > Shedding.HOT;
         for (String worker : demoted) {
-            List<Watched> own = writers.stream()
+            List<WriterHistory> own = writers.stream()
                     .filter(writer -> writer.slot.worker().equals(worker))
                     .toList();
             Demotions.Health health = new Demotions.Health(
                     !own.isEmpty(),
                     own.stream().allMatch(writer -> diagnosis.isAble(writer, peers)),
                     own.stream().allMatch(writer -> diagnosis.isWell(writer, peers)),
-                    own.stream().mapToLong(writer -> writer.seat.restartedMs()).reduce(Watched.NEVER, Math::max));
+                    own.stream().mapToLong(writer -> writer.seat.restartedMs()).reduce(WriterHistory.NEVER, Math::max));
             if (demotions.review(worker, health, areNeeded, nowMs)) {
                 onReinstated(worker, nowMs);
                 remedies.add(new Remedy.Reinstate(worker));
@@ -207,10 +212,10 @@ public final class Controller {
         }
     }
 
-    private void fill(Fleet fleet, List<Watched> writers, long nowMs, List<Remedy> remedies) {
+    private void fill(Fleet fleet, List<WriterHistory> writers, long nowMs, List<Remedy> remedies) {
         SortedSet<String> idle = new TreeSet<>();
         Set<String> occupied = new HashSet<>();
-        for (Watched writer : fleet.hasAutopilot() ? writers : List.<Watched>of()) {
+        for (WriterHistory writer : fleet.hasAutopilot() ? writers : List.<WriterHistory>of()) {
             if (writer.seat.bins() > 0 || writer.seat.isReceiving()) {
                 occupied.add(writer.slot.worker());
             } else if (writer.seat.accepts() && !isDemoted(writer)) {

@@ -25,7 +25,7 @@ final class Demand {
     /// To be called once a second.
     ///
     /// @param owners the writers that have bins, and are not slow
-    void add(List<Watched> writers, List<Watched> owners, int slow) {
+    void add(List<WriterHistory> writers, List<WriterHistory> owners, int slow) {
         if (owners.isEmpty()) {
             return;
         }

@@ -39,12 +39,12 @@ final class Diagnosis {
     private static final int SPAN = 4;
 
     /// @param reason in words for an operator
-    record Finding(Verdict verdict, String reason) {}
+    record Finding(Slowness verdict, String reason) {}
 
     /// Those of an owner's standbys that are not known to be slow.
     ///
     /// @param coverAll whether each of its bins has a warm one, so that none can be too costly to follow
-    record Standbys(List<Watched> writers, boolean coverAll) {}
+    record Standbys(List<WriterHistory> writers, boolean coverAll) {}
 
     private final long targetMs;
 
@@ -52,7 +52,7 @@ final class Diagnosis {
         this.targetMs = targetMs;
     }
 
-    Optional<Finding> judge(Watched writer, Peers peers, Supplier<Standbys> standbys) {
+    Optional<Finding> judge(WriterHistory writer, Peers peers, Supplier<Standbys> standbys) {
         Gauge owner = writer.gauge;
         return stutter(owner, writer.hasCopied(), peers, standbys)
                 .or(() -> lateness(owner, peers, standbys))
@@ -86,13 +86,13 @@ final class Diagnosis {
             return Optional.empty();
         }
         // A call that blocks stops the standby too. But no call keeps a thread from being woken.
-        List<Watched> others = standbys.get().writers();
+        List<WriterHistory> others = standbys.get().writers();
         boolean isMachine = 2 * owner.share(reports, Effort::oversleptUs) > denied
                 || pauseMs > LATER * peers.worst(others, Figure.PAUSE_MS);
         return !isMachine || others.isEmpty()
                 ? Optional.empty()
                 : Optional.of(new Finding(
-                        isGrave ? Verdict.CRIPPLED : Verdict.ERRATIC,
+                        isGrave ? Slowness.CRIPPLED : Slowness.ERRATIC,
                         "%s, and its thread keeps being stopped for %d ms"
                                 .formatted(Bottleneck.PROCESSOR.text(), pauseMs)));
     }
@@ -158,12 +158,12 @@ final class Diagnosis {
         if (2 * owner.howMany(reports, Vitals::isBusy) > reports) {
             return cost(owner, reports, peers, standbys, symptom);
         }
-        List<Watched> others = standbys.get().writers();
+        List<WriterHistory> others = standbys.get().writers();
         long punctual = others.stream()
                 .filter(other -> lateMs > LATER * peers.of(other, Figure.WORST_MS))
                 .count();
         return 2 * punctual > others.size()
-                ? Optional.of(new Finding(Verdict.ERRATIC, symptom + " while their standbys kept up"))
+                ? Optional.of(new Finding(Slowness.ERRATIC, symptom + " while their standbys kept up"))
                 : Optional.empty();
     }
 
@@ -180,7 +180,7 @@ final class Diagnosis {
             return Optional.empty();
         }
         return Optional.of(new Finding(
-                costUs > FAR_COSTLIER * standbysUs ? Verdict.CRIPPLED : Verdict.COSTLY,
+                costUs > FAR_COSTLIER * standbysUs ? Slowness.CRIPPLED : Slowness.COSTLY,
                 "%s, with events costing it %d times what they cost the standbys"
                         .formatted(symptom, Math.round(costUs / standbysUs))));
     }
@@ -213,7 +213,7 @@ final class Diagnosis {
     }
 
     /// Whether a demoted writer could do a usual share of the work, however late.
-    boolean isAble(Watched writer, Peers peers) {
+    boolean isAble(WriterHistory writer, Peers peers) {
         Gauge gauge = writer.gauge;
         return !isStarvedAlone(gauge.waiting(Gauge.SECOND), peers)
                 && !(gauge.load() > Shedding.GOAL / 2
@@ -221,7 +221,7 @@ final class Diagnosis {
     }
 
     /// Whether it also follows its bins about as promptly as the others follow theirs.
-    boolean isWell(Watched writer, Peers peers) {
+    boolean isWell(WriterHistory writer, Peers peers) {
         long behindMs = writer.seat.standbysBehindMs();
         long lateMs = lastingMs(writer.gauge, SPAN, Vitals::worstMs);
         return isAble(writer, peers)

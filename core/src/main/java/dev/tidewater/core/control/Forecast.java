@@ -25,7 +25,7 @@ final class Forecast {
     private final long minuteMs;
     private Map<LaneId, float[]> expected = Map.of();
     private double expectedLoad;
-    private long reviewedMs = Watched.NEVER;
+    private long reviewedMs = WriterHistory.NEVER;
 
     Forecast(long dayMs, Settling settling) {
         this.shape = new DayShape(dayMs);
@@ -44,7 +44,7 @@ final class Forecast {
 
     /// @param owners those that have bins, and are not slow
     /// @param takers those that may be given bins
-    Optional<Remedy.Prepare> review(Fleet fleet, List<Watched> owners, List<Watched> takers, long nowMs) {
+    Optional<Remedy.Prepare> review(Fleet fleet, List<WriterHistory> owners, List<WriterHistory> takers, long nowMs) {
         reviewedMs = nowMs;
         Map<LaneId, float[]> work = fleet.work();
         double total = sum(work.values());
@@ -59,10 +59,11 @@ final class Forecast {
         return lanes.stream().mapToDouble(LimitFinder::sum).sum();
     }
 
-    private Optional<Remedy.Prepare> prepare(Fleet fleet, List<Watched> owners, List<Watched> takers, long nowMs) {
+    private Optional<Remedy.Prepare> prepare(
+            Fleet fleet, List<WriterHistory> owners, List<WriterHistory> takers, long nowMs) {
         Map<Slot, Double> loads = new HashMap<>();
         Map<Slot, Double> rooms = new TreeMap<>();
-        for (Watched taker : takers) {
+        for (WriterHistory taker : takers) {
             double load = loads.computeIfAbsent(taker.slot, slot -> expectedOf(fleet, slot));
             double room = Shedding.ROOMY - Math.max(load, taker.gauge.load());
             if (room > 0 && !taker.seat.isReceiving()) {

@@ -21,7 +21,7 @@ final class LimitFinder {
     private LimitFinder() {}
 
     /// @param owners the writers that have bins, and are not slow
-    static List<Limit> of(Fleet fleet, List<Watched> owners, long targetMs) {
+    static List<Limit> of(Fleet fleet, List<WriterHistory> owners, long targetMs) {
         List<Limit> limits = new ArrayList<>();
         owners.stream()
                 .filter(owner -> owner.gauge.busyReports() == Gauge.KEPT && owner.gauge.load() > Shedding.HOT)
@@ -35,7 +35,7 @@ final class LimitFinder {
         return limits;
     }
 
-    private static Optional<Limit> oneBin(Fleet fleet, Watched owner) {
+    private static Optional<Limit> oneBin(Fleet fleet, WriterHistory owner) {
         List<Fleet.OwnedBin> bins = fleet.binsOf(owner.slot);
         double scale = owner.gauge.load()
                 / bins.stream().mapToDouble(Fleet.OwnedBin::work).sum();
@@ -45,14 +45,14 @@ final class LimitFinder {
                 .map(bin -> new Limit.OneBin(owner.slot, bin.lane(), bin.bin(), bin.work() * scale));
     }
 
-    private static boolean isLate(Watched owner, long targetMs) {
+    private static boolean isLate(WriterHistory owner, long targetMs) {
         return owner.gauge.run(report -> report.effort().behindMs() > targetMs) == Gauge.KEPT;
     }
 
     /// Each owner has to fetch and skip the whole lane. So the lane is the limit if they wait for that, or if it has
     /// been spread in vain.
-    private static void addLanes(Fleet fleet, List<Watched> owners, long targetMs, List<Limit> limits) {
-        Map<LaneId, List<Watched>> readers = new TreeMap<>();
+    private static void addLanes(Fleet fleet, List<WriterHistory> owners, long targetMs, List<Limit> limits) {
+        Map<LaneId, List<WriterHistory>> readers = new TreeMap<>();
         owners.forEach(owner -> fleet.keptBy(owner.slot)
                 .keySet()
                 .forEach(lane ->

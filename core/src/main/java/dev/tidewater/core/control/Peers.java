@@ -26,14 +26,14 @@ final class Peers {
         COST_US((seen, reports) -> Math.max(seen.gauge.ownCostUs(reports), seen.gauge.standbyCostUs(reports)));
 
         @SuppressWarnings("ImmutableEnumChecker") // None of them captures anything.
-        private final ToDoubleBiFunction<Watched, Integer> of;
+        private final ToDoubleBiFunction<WriterHistory, Integer> of;
 
-        Figure(ToDoubleBiFunction<Watched, Integer> of) {
+        Figure(ToDoubleBiFunction<WriterHistory, Integer> of) {
             this.of = of;
         }
     }
 
-    private final List<Watched> owners;
+    private final List<WriterHistory> owners;
     private final long nowMs;
     private final double demotedShare;
     private final long usualP99Ms;
@@ -41,7 +41,7 @@ final class Peers {
     private double meanWork = Double.NaN;
 
     /// @param demoted how many writers are known to be slow
-    Peers(List<Watched> owners, long demoted, long usualP99Ms, long nowMs) {
+    Peers(List<WriterHistory> owners, long demoted, long usualP99Ms, long nowMs) {
         this.usualP99Ms = usualP99Ms;
         this.demotedShare = Math.max(0, demoted - 1) / (double) Math.max(1, owners.size() + demoted);
         this.owners = owners;
@@ -59,7 +59,7 @@ final class Peers {
     }
 
     /// The worse of its last two reports and its last two seconds, so that a fault that all have just met shows.
-    double of(Watched peer, Figure figure) {
+    double of(WriterHistory peer, Figure figure) {
         boolean isFresh = peer.gauge.has(1) && nowMs - peer.gauge.report(0).heardMs() <= FRESH_MS;
         return isFresh
                 ? Math.max(figure.of.applyAsDouble(peer, 2), figure.of.applyAsDouble(peer, 2 * Gauge.SECOND))
@@ -78,7 +78,7 @@ final class Peers {
                         .orElse(Double.POSITIVE_INFINITY));
     }
 
-    double worst(List<Watched> some, Figure figure) {
+    double worst(List<WriterHistory> some, Figure figure) {
         return some.stream().mapToDouble(peer -> of(peer, figure)).max().orElse(Double.POSITIVE_INFINITY);
     }
 

@@ -51,11 +51,11 @@ final class Relief {
     /// One that is neither late nor saturated has to be busy for so long.
     private static final long LASTING_MS = 1_100;
 
-    private record Stuck(Watched writer, Shedding shedding, boolean isUrgent) {}
+    private record Stuck(WriterHistory writer, Shedding shedding, boolean isUrgent) {}
 
     private final long targetMs;
     private final Settling settling;
-    private long copiedMs = Watched.NEVER;
+    private long copiedMs = WriterHistory.NEVER;
 
     Relief(long targetMs, Settling settling) {
         this.settling = settling;
@@ -94,7 +94,7 @@ final class Relief {
         return gauge.busyReports() >= gauge.covering(LASTING_MS) && gauge.load() > Shedding.HOT;
     }
 
-    private boolean hasExcess(Watched writer, Fleet fleet, Peers peers) {
+    private boolean hasExcess(WriterHistory writer, Fleet fleet, Peers peers) {
         if (writer.seat.bins() == 0) {
             return false;
         }
@@ -108,13 +108,13 @@ final class Relief {
     /// @param takers those that may be given bins
     void review(
             Fleet fleet,
-            List<Watched> writers,
+            List<WriterHistory> writers,
             Peers peers,
-            Supplier<List<Watched>> takers,
+            Supplier<List<WriterHistory>> takers,
             long nowMs,
             List<Remedy> remedies) {
-        List<Watched> due = new ArrayList<>();
-        for (Watched writer : writers) {
+        List<WriterHistory> due = new ArrayList<>();
+        for (WriterHistory writer : writers) {
             if (!hasExcess(writer, fleet, peers)) {
                 writer.stuckSinceMs = writer.gauge.isSettled() ? Long.MAX_VALUE : writer.stuckSinceMs;
             } else if (nowMs >= writer.dueMs) {
@@ -122,22 +122,23 @@ final class Relief {
             }
         }
         if (!due.isEmpty()) {
-            due.sort(Comparator.comparing((Watched writer) -> writer.verdict == null)
+            due.sort(Comparator.comparing((WriterHistory writer) -> writer.verdict == null)
                     .thenComparingDouble(writer -> -writer.gauge.load()));
             relieve(fleet, due.subList(0, Math.min(due.size(), MOST_LOOKS)), takers.get(), nowMs, remedies);
         }
     }
 
-    private void relieve(Fleet fleet, List<Watched> due, List<Watched> takers, long nowMs, List<Remedy> remedies) {
-        Map<Slot, Watched> bySlot = new LinkedHashMap<>();
+    private void relieve(
+            Fleet fleet, List<WriterHistory> due, List<WriterHistory> takers, long nowMs, List<Remedy> remedies) {
+        Map<Slot, WriterHistory> bySlot = new LinkedHashMap<>();
         Map<Slot, Double> loads = new HashMap<>();
-        for (Watched taker : takers) {
+        for (WriterHistory taker : takers) {
             bySlot.put(taker.slot, taker);
             loads.put(taker.slot, taker.expectedLoad(nowMs));
         }
         double leastLoad = loads.values().stream().reduce(Double.MAX_VALUE, Math::min);
         List<Stuck> stuck = new ArrayList<>();
-        for (Watched writer : due) {
+        for (WriterHistory writer : due) {
             writer.dueMs = nowMs + (writer.verdict == null ? VAIN_MS : RECONSIDER_MS);
             double load = loadOf(writer);
             if (leastLoad >= Shedding.ceiling(writer.verdict, load)) {
@@ -162,7 +163,7 @@ final class Relief {
             writer.stuckSinceMs = shedding.isStuck() ? Math.min(writer.stuckSinceMs, nowMs) : Long.MAX_VALUE;
             boolean isUrgent = writer.verdict != null || load > Shedding.FULL;
             long patienceMs = isUrgent ? URGENT_PATIENCE_MS : PATIENCE_MS;
-            long sinceMs = writer.verdict == Verdict.CRIPPLED ? Watched.NEVER : writer.stuckSinceMs;
+            long sinceMs = writer.verdict == Slowness.CRIPPLED ? WriterHistory.NEVER : writer.stuckSinceMs;
             if (shedding.isStuck() && nowMs - Math.max(sinceMs, writer.copiedMs) >= patienceMs) {
                 stuck.add(new Stuck(writer, shedding, isUrgent));
             }
@@ -174,7 +175,7 @@ final class Relief {
 
     /// A surge's first reports show that it fills the thread, but not by how much. Either error would move too few
     /// bins, and a second plan finds the standbys cold. So about half of them go. See `journal/late-relief.md`.
-    private static double loadOf(Watched writer) {
+    private static double loadOf(WriterHistory writer) {
         Gauge gauge = writer.gauge;
         boolean isUnmeasured = writer.verdict == null
                 && gauge.busyReports() < gauge.covering(SURE_MS)
@@ -182,22 +183,22 @@ final class Relief {
         return isUnmeasured ? SURGE_LOAD : gauge.load();
     }
 
-    private void note(Watched from, LaneId lane, BinSet bins, long nowMs) {
+    private void note(WriterHistory from, LaneId lane, BinSet bins, long nowMs) {
         if (from.verdict == null) {
             settling.add(from.slot, lane, bins, nowMs);
         }
     }
 
     /// A copy is new work for its taker, which only an urgent one may take from its standbys' time.
-    private void copy(List<Stuck> stuck, List<Watched> takers, long nowMs, List<Remedy> remedies) {
+    private void copy(List<Stuck> stuck, List<WriterHistory> takers, long nowMs, List<Remedy> remedies) {
         Stuck first = stuck.getFirst();
         boolean isSlow = first.writer().verdict != null;
         Map<Slot, Double> rooms = new TreeMap<>();
-        for (Watched taker : takers) {
+        for (WriterHistory taker : takers) {
             double load = taker.expectedLoad(nowMs);
             double standbys = first.isUrgent() ? 0 : taker.gauge.share(Gauge.SECOND, Effort::standbyUs);
             double room = Math.min(Shedding.ROOMY - load, Shedding.FULL - load - standbys);
-            if (room > 0 || first.writer().verdict == Verdict.CRIPPLED) {
+            if (room > 0 || first.writer().verdict == Slowness.CRIPPLED) {
                 rooms.put(taker.slot, Math.max(0, room));
             }
         }

@@ -35,7 +35,7 @@ final class Shedding {
 
     private record Ranked(OwnedBin bin, boolean hasMoved, int heaviness, double place) {}
 
-    private final @Nullable Verdict verdict;
+    private final @Nullable Slowness verdict;
     /// For bins of which nothing is known.
     private final double leastWork;
     /// What the writer gains for each unit of a bin's work, in the sources and in the exchanges.
@@ -59,7 +59,7 @@ final class Shedding {
             List<OwnedBin> bins,
             double load,
             double background,
-            @Nullable Verdict verdict,
+            @Nullable Slowness verdict,
             Map<Slot, Double> takers,
             Predicate<OwnedBin> hasMoved) {
         this.verdict = verdict;
@@ -119,7 +119,7 @@ final class Shedding {
     }
 
     private boolean keepsNothing() {
-        return verdict == Verdict.ERRATIC || verdict == Verdict.CRIPPLED;
+        return verdict == Slowness.ERRATIC || verdict == Slowness.CRIPPLED;
     }
 
     private boolean mayGo(Ranked ranked) {
@@ -127,8 +127,8 @@ final class Shedding {
     }
 
     /// The most that a taker may end up with, while so much is left with the writer.
-    static double ceiling(@Nullable Verdict verdict, double left) {
-        if (verdict == Verdict.CRIPPLED) {
+    static double ceiling(@Nullable Slowness verdict, double left) {
+        if (verdict == Slowness.CRIPPLED) {
             return Double.MAX_VALUE;
         }
         if (verdict != null) {
@@ -205,7 +205,7 @@ final class Shedding {
         double used = 0;
         for (Ranked ranked : staying) {
             OwnedBin bin = ranked.bin();
-            if (verdict == Verdict.CRIPPLED || (mayGo(ranked) && burden(bin) <= Math.min(largestRoom, room - used))) {
+            if (verdict == Slowness.CRIPPLED || (mayGo(ranked) && burden(bin) <= Math.min(largestRoom, room - used))) {
                 used += burden(bin);
                 left -= relief(bin);
                 bins.computeIfAbsent(bin.lane(), _ -> new BitSet()).set(bin.bin());

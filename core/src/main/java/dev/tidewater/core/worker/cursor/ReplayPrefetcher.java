@@ -21,7 +21,7 @@ final class ReplayPrefetcher implements AutoCloseable {
     private static final int MOST_COLD = 1024;
 
     private final ReadAhead records;
-    private final Foresight foresight;
+    private final InputPreview preview;
     private final Intake intake;
     private final CursorMembers members;
     private final Quantum quantum;
@@ -31,9 +31,9 @@ final class ReplayPrefetcher implements AutoCloseable {
 
     private boolean hasMetGap;
 
-    ReplayPrefetcher(ReadAhead records, Foresight foresight, Intake intake, CursorMembers members, Quantum quantum) {
+    ReplayPrefetcher(ReadAhead records, InputPreview preview, Intake intake, CursorMembers members, Quantum quantum) {
         this.records = records;
-        this.foresight = foresight;
+        this.preview = preview;
         this.intake = intake;
         this.members = members;
         this.quantum = quantum;
@@ -55,7 +55,7 @@ final class ReplayPrefetcher implements AutoCloseable {
                     return;
                 }
                 if (record.offset() > seenThrough) {
-                    rehearse(foresight.classify(record));
+                    rehearse(preview.classify(record));
                 }
                 records.advance();
             }

@@ -33,20 +33,19 @@ final class SuspectSearch {
     static void inEvents(
             LaneInput input,
             CursorMembers members,
-            Foresight foresight,
+            InputPreview preview,
             LogReader records,
             long laneMs,
             BooleanSupplier hasTime) {
         if (input.runner.suspects().callForSearch()) {
             SuspectSearch search = new SuspectSearch(input, members, laneMs);
-            records.preview(
-                    Lookahead.MAX_RECORDS, record -> search.pass(foresight.classify(record), foresight, hasTime));
+            records.preview(Lookahead.MAX_RECORDS, record -> search.pass(preview.classify(record), preview, hasTime));
             input.runner.suspects().endSearch();
         }
     }
 
-    private void pass(InputRecord record, Foresight foresight, BooleanSupplier hasTime) {
-        timeMs = foresight.timeAt(record, timeMs);
+    private void pass(InputRecord record, InputPreview preview, BooleanSupplier hasTime) {
+        timeMs = preview.timeAt(record, timeMs);
         Holding holding = members.get(record.bin());
         if (timeMs == Long.MAX_VALUE || holding == null || Detour.hasApplied(holding, record)) {
             return;

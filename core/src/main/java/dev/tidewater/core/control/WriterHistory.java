@@ -4,7 +4,7 @@ import dev.tidewater.core.plan.Slot;
 import org.jspecify.annotations.Nullable;
 
 /// What the [Controller] remembers of one thread of a worker.
-final class Watched {
+final class WriterHistory {
     static final long NEVER = Long.MIN_VALUE / 2;
     /// Its reports show the bins that it has been given within this time.
     private static final long SHOWING_MS = 1_500;
@@ -14,7 +14,7 @@ final class Watched {
     Fleet.Seat seat;
     /// Null unless its worker is demoted, and it has been found slow itself.
     @Nullable
-    Verdict verdict;
+    Slowness verdict;
 
     long seenMs = NEVER;
     /// When its bins may next be looked at.
@@ -29,7 +29,7 @@ final class Watched {
     private long promisedMs = NEVER;
     private long copyingMs = NEVER;
 
-    Watched(Slot slot) {
+    WriterHistory(Slot slot) {
         this.slot = slot;
         this.seat = new Fleet.Seat(slot, 0, false, false, false, false, 0, NEVER);
     }

@@ -7,14 +7,14 @@ import dev.tidewater.core.wire.Control;
 import org.jspecify.annotations.Nullable;
 
 /// Reads the records ahead of a cursor as the cursor will, without passing any.
-final class Foresight {
+final class InputPreview {
     private final LaneInput input;
     private final Upgrades upgrades;
     private final @Nullable Stamps stamps;
     private final FrontierGate gate;
     private final InputRecord ahead;
 
-    Foresight(LaneInput input, Upgrades upgrades, @Nullable Stamps stamps, FrontierGate gate) {
+    InputPreview(LaneInput input, Upgrades upgrades, @Nullable Stamps stamps, FrontierGate gate) {
         this.gate = gate;
         this.input = input;
         this.upgrades = upgrades;
