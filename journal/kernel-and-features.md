@@ -68,4 +68,12 @@ Only two public methods name a moved class, and both are the engine's `Flow.grap
 | `Agenda`, with 842 lines | `AgendaPages` has the pages and `AgendaFormat` the stored form, which leaves 680. |
 | `Stage`'s two constructors, and `ForwardingReader` beside `KafkaReader` | Left. They share a signature and some delegations, but no logic. |
 
+`experiments/event-cost` ran the builds from before and after the changes to `Varints` and `Agenda`, each twice in one JVM on a busy machine. Their outputs' digests were equal.
+An event took 1,038 and 1,041 ns before, and 1,043 and 1,066 after. With `partitioning=any` it printed 309 and 309, and then 280 and 284. That shows neither a gain nor a loss.
+
 A search for methods, constants and classes that nothing names found none outside the public API.
+
+## Names and durations
+
+Thirteen classes that this release added have plainer or unique names, such as `SchemaResolver` for `SchemaDesk` and `InputPreview` for `Foresight`.
+Older metaphors such as `Ferry` and `Lookout` stay, and so do a few names that two packages share, such as `Caller`. Seven durations now follow from the heartbeat, a standby's pin or another constant, with the same values.
