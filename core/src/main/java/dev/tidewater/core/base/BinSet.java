@@ -47,16 +47,36 @@ public final class BinSet {
     @JsonCreator
     public static BinSet parse(String text) {
         BitSet bits = new BitSet();
-        for (String range : text.isEmpty() ? new String[0] : text.split(",", -1)) {
-            String[] ends = range.split("-", 2);
-            int first = Integer.parseInt(ends[0].strip());
-            int last = Integer.parseInt(ends[ends.length - 1].strip());
+        for (int from = 0, to; from <= text.length() && !text.isEmpty(); from = to + 1) {
+            to = endAt(',', text, from, text.length());
+            int dash = endAt('-', text, from, to);
+            int first = number(text, from, dash);
+            int last = dash == to ? first : number(text, dash + 1, to);
             if (last < first || last >= MAX_ROUNDED_BINS) {
-                throw new IllegalArgumentException("'" + range + "' is not a range of bins below " + MAX_ROUNDED_BINS);
+                throw new IllegalArgumentException(
+                        "'" + text.substring(from, to) + "' is not a range of bins below " + MAX_ROUNDED_BINS);
             }
             bits.set(first, last + 1);
         }
         return new BinSet(bits);
+    }
+
+    private static int endAt(char separator, String text, int from, int to) {
+        int found = text.indexOf(separator, from, to);
+        return found < 0 ? to : found;
+    }
+
+    /// It makes no strings, since a leader reads hundreds of thousands of ranges in a second.
+    private static int number(String text, int from, int to) {
+        int first = from;
+        int end = to;
+        while (first < end && Character.isWhitespace(text.charAt(first))) {
+            first++;
+        }
+        while (first < end && Character.isWhitespace(text.charAt(end - 1))) {
+            end--;
+        }
+        return Integer.parseInt(text, first, end, 10);
     }
 
     public boolean contains(int bin) {
