@@ -30,6 +30,8 @@ has the store lose the first jar, kills a worker, resizes, rolls back, and resto
 
 Its first whole run passed with 35,329 inputs.
 
+`experiments/rollout/during-moves` applied a jar of 100 MB while a stage's bins went to and fro, and then restarted a worker. Each of 8,741 inputs had one result, and `verify` passed.
+
 `apply` first waited for its version to run, always. A lane records a version only with its next checkpoints, so a test whose worker never takes any waited for good. Waiting is now an option, as for `upgrade`.
 
 ## In the simulator

@@ -40,6 +40,8 @@ The right output of the run with everything splits each key's input at its erasu
 The seeds find all six planted faults, but neither kind of run is enough by itself. Forty seeds of the run with everything from 1020000000 on found four.
 A bin that runs ahead past an erasure needs seed 700000051, and an erasure that overtakes an earlier savepoint needs 700000127.
 
+`chaos --job operators --only erase-keys,kill-worker,kill-target-mid-handoff,kill-coordinator --faults 12 --at-once 2 --rate 150 --workers 3 --seed 6401` kept every promise through four erasures, with 31,900 inputs and 228 handoffs.
+
 ## Measurements
 
 `experiments/erasure/run RELEASE FOLDER cells` erases from one bin of the real storage engine, with 64 MiB of memory and cells of 100 bytes. These are ms of CPU time, as the range of three runs on a busy AMD EPYC machine. Only the removal holds input up.
