@@ -62,6 +62,14 @@ class WholeRunTest {
     }
 
     @Test
+    void soAreThoseThatAForecastExpectsToBeHot() {
+        WholeRun run = new WholeRun(
+                WholeRun.FIRST_WITH_FORECASTS + 6, List.of(Event.UPGRADE, Event.RESIZE, Event.RESTORE), null);
+        run.run();
+        assertThat(run.forecasts()).isPositive();
+    }
+
+    @Test
     void aRestoredJobGoesBackToItsStart() {
         runCalmly(Event.RESTORE, Event.LOSS_SINCE_START);
     }

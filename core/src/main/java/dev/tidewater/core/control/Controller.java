@@ -129,11 +129,11 @@ public final class Controller {
                     .filter(writer -> relief.isHot(writer.gauge, peers))
                     .collect(toMap(
                             writer -> writer.slot.worker(), writer -> writer.gauge.load(), Math::max, TreeMap::new));
-            // Its plan would be dropped for a copy's.
-            if (forecast.isDue(nowMs) && remedies.isEmpty() && !fleet.isStarved()) {
-                forecast.review(fleet, sound, takers(writers, peers), nowMs).ifPresent(remedies::add);
-            }
             watched.values().removeIf(writer -> nowMs - writer.seenMs > MEMORY_MS);
+        }
+        // Its plan would be dropped for a copy's.
+        if (forecast.isDue(nowMs) && remedies.isEmpty() && !fleet.isStarved()) {
+            forecast.review(fleet, sound, takers(writers, peers), nowMs).ifPresent(remedies::add);
         }
         return remedies;
     }

@@ -110,6 +110,12 @@ public record Setup(
                 workers, threads, coordinators, worker, coordinator.withPace(pace), state, delayUs, batchRecords);
     }
 
+    /// The same, with forecasts that go by so short a day.
+    public Setup withDay(long dayMs) {
+        return new Setup(
+                workers, threads, coordinators, worker, coordinator.withDay(dayMs), state, delayUs, batchRecords);
+    }
+
     public Setup withStandbys(int standbys) {
         return new Setup(
                 workers,

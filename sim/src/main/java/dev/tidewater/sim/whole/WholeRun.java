@@ -12,6 +12,7 @@ import dev.tidewater.core.model.JobSpec;
 import dev.tidewater.core.model.JobVersion;
 import dev.tidewater.core.model.Layout;
 import dev.tidewater.core.model.Sizes;
+import dev.tidewater.core.plan.Plan;
 import dev.tidewater.core.resize.ResizeRun;
 import dev.tidewater.core.savepoint.SavepointRun;
 import dev.tidewater.sim.cluster.Cluster;
@@ -59,6 +60,9 @@ public final class WholeRun {
 
     /// From this one on, they have [Surges] too.
     public static final long FIRST_WITH_SURGES = 1_750_000_000;
+
+    /// From this one on, the leader's day is as long as the time between surges, so forecasts move bins ahead of them.
+    public static final long FIRST_WITH_FORECASTS = 1_850_000_000;
 
     /// The seeds whose tens of millions are this digit have [Erasures] too, beside whatever their range has.
     private static final long ERASING_DIGIT = 2;
@@ -134,7 +138,7 @@ public final class WholeRun {
                 new Layout(
                         new WholeJob(0, partitioning, registry, hasExtras, adopts, service, surges::onInput).graph(),
                         Strands.of(drawSpec(seed >= FIRST_WITH_SURGES ? 4 : 1), seed)),
-                setup,
+                seed >= FIRST_WITH_FORECASTS ? setup.withDay(Surges.DAY_MS) : setup,
                 scheduler,
                 dice.split());
         List<Fault> usual = Arrays.stream(Fault.values())
@@ -154,7 +158,7 @@ public final class WholeRun {
         applies = applies(seed) ? new Applies(job, new Dice(seed ^ 3).split()) : null;
         retries = hasExtras ? new Retries(job) : null;
         if (seed >= FIRST_WITH_SURGES) {
-            surges.start(job, producers);
+            surges.start(job, producers, seed >= FIRST_WITH_FORECASTS);
         }
         producers.setFragile(hasExtras);
         sinceStart = new Accident(job, dice);
@@ -162,7 +166,12 @@ public final class WholeRun {
 
     /// How many plans have taken bins off hot workers.
     public int reliefs() {
-        return surges.plans();
+        return surges.plans(Plan.Kind.AUTOPILOT);
+    }
+
+    /// How many have done so ahead of time.
+    public int forecasts() {
+        return surges.plans(Plan.Kind.FORECAST);
     }
 
     /// How many rejects have been sent again.

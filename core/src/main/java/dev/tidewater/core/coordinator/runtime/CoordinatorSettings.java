@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 /// @param inputRetentionMs the time within which restore points are kept
 /// @param pointReachMs how far back they have to reach, if that is less
 /// @param latencyTargetMs the latency that the job's output is to stay within
+/// @param dayMs after which the load is expected to repeat itself. Only simulations shorten it.
 public record CoordinatorSettings(
         int expectedWorkers,
         long placementWaitMs,
@@ -28,7 +29,8 @@ public record CoordinatorSettings(
         long pointReachMs,
         PaceLimits pace,
         StuckPolicy stuckInputs,
-        long latencyTargetMs) {
+        long latencyTargetMs,
+        long dayMs) {
     public static final CoordinatorSettings DEFAULT = new CoordinatorSettings(
             1,
             15_000,
@@ -70,7 +72,8 @@ public record CoordinatorSettings(
                 pointReachMs,
                 pace,
                 stuckInputs,
-                usualTargetMs(silenceMs));
+                usualTargetMs(silenceMs),
+                Duration.ofDays(1).toMillis());
     }
 
     public static long usualTargetMs(long silenceMs) {
@@ -101,6 +104,10 @@ public record CoordinatorSettings(
         return changed(copy -> copy.pointReachMs = reachMs);
     }
 
+    public CoordinatorSettings withDay(long lengthMs) {
+        return changed(copy -> copy.dayMs = lengthMs);
+    }
+
     public long reachMs() {
         return Math.min(pointReachMs, inputRetentionMs);
     }
@@ -119,7 +126,8 @@ public record CoordinatorSettings(
                 copy.pointReachMs,
                 copy.pace,
                 copy.stuckInputs,
-                copy.latencyTargetMs);
+                copy.latencyTargetMs,
+                copy.dayMs);
     }
 
     private final class Copy {
@@ -134,5 +142,6 @@ public record CoordinatorSettings(
         PaceLimits pace = pace();
         StuckPolicy stuckInputs = stuckInputs();
         long latencyTargetMs = latencyTargetMs();
+        long dayMs = dayMs();
     }
 }

@@ -18,7 +18,6 @@ import dev.tidewater.core.coordinator.view.ControlView;
 import dev.tidewater.core.coordinator.view.TopView;
 import dev.tidewater.core.message.WorkerMessage;
 import dev.tidewater.core.model.LaneId;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
@@ -69,7 +68,7 @@ public final class Steering {
         this.clock = context.clock();
         this.coldCode = new ColdCode(roster, clock);
         this.controller = new Controller(
-                context.settings().latencyTargetMs(), Duration.ofDays(1).toMillis());
+                context.settings().latencyTargetMs(), context.settings().dayMs());
         this.leastWorkers = context.settings().standbys() + 1;
         roster.demoted().putAll(ledger.state().demoted());
         roster.demoted().keySet().forEach(worker -> controller.onDemoted(worker, clock.nowMs()));
