@@ -146,3 +146,53 @@ The model found each of ten faults that were planted in a good record, such as a
 - Between faults, `status` mostly listed a replica that was behind, with no broker known to be at fault. It is probably a follower that was left out as slow, but that was not checked.
 
 This check did not cover latency, placement, wrong clocks, the results after a loss, erasures of a later stage's keys, or a hedge that only leaves a record out.
+
+## A fourth check, with everything in one job
+
+A fourth reader added `relay/together.py`. Its job has hedges, strands, calls, erasures, lists, a bridge, two adopted sinks and a registry that keeps failing.
+The brokers, the workers and the store each have an ext4 of their own, which loses what was not synced when the script cuts the power. Brokers also return with old and empty disks.
+Beside the defaults, it has few bins and small heaps, and its JVMs have only the quick compiler.
+
+| Promise | Checked by |
+|---|---|
+| Each acknowledged input is saved, and counts exactly once. Each key's outputs are in order, and equal a run on one machine. | `together.py`, `asking.py` and `all-faults.py` |
+| A bin has one owner, and one that wakes late adds nothing. | The same |
+| A move completes or rolls back. | `all-faults.py` |
+| A power cut loses nothing that was acknowledged, in Kafka, in a store on a file system, or in a savepoint. | `together.py` |
+| A broker or a worker with an old or empty disk costs only time. | `together.py`, `brokers/old-and-empty-disks` |
+| Lists, deleted timers, collected windows, open calls, schemas and adopted sinks last through a resize and a restore. | `together.py` |
+| An erasure ends a key's lists, maps, timers, windows and calls at one time. | `together.py`. Told of no erasure, its model objected to exactly the 20 erased keys. |
+| `apply` upgrades to a new jar, also after a resize and a restore. | `together.py` |
+| `rejects retry` sends each reject once, even if it is given twice at a time. | `together.py` |
+| One bad bit has no broker acknowledge a record that no follower has. | `brokers/bad-offset`, whose first scene loses five records on 0.6.0 |
+| A start on a full disk empties no log. | `brokers/full-start`, in which a segment of 0.6.0 shrank |
+| A job of 0.6.0 is upgraded one node at a time. | `asking.py --old` |
+| A move keeps p99 within twice that of steady state. Hedges and reliefs are prompt. | Not checked |
+| Pins hold, earlier releases' nodes are refused, and `place-partitions` changes no result. | Not checked |
+
+### Before the last commit
+
+These runs shared eight cores, on a machine whose load was two to seven times its cores.
+
+| Commit | Scene | Verdict |
+|---|---|---|
+| fe3b9124 | `first-batch.py`, and `bad-batch` | No loss and no double |
+| fe3b9124 | `all-faults.py 106001 --partitioning any --life lanes savepoint`: 1,402,860 inputs | All results were right. **The replay after a loss did not end within two minutes.** |
+| fe3b9124 | `bad-offset`, in eight scenes | **One lost a confirmed record, and doubled another.** |
+| 607519ef | That scene with its fix, and one whose bad batch fills a fetch | No fault |
+| fe3b9124 | `full-start`, twice | No fault. The first run gave most starts too little time, so the script now waits longer. |
+| bccd7473 | `together 407102 --sick`: 119,198 inputs, 64,862 bridged ones, 18,468 payments in 94 schemas, 9 power cuts, 4,347 hedges, two resizes and a restore | No fault |
+| b4fe7e07 | `asking 407103 --old`: 25,978 inputs | No fault |
+| b4fe7e07 | `together 407104`, with 1,024 bins and both compilers | **`apply` was refused,** which ended the run in its first round. The results so far were right, once the model was told of that round's erasure. |
+
+- **The replay** stayed over six minutes behind through 17 crashes, with workers short of processor time, and was level about 40 s after the last. The script's second loss therefore did not happen.
+- **The lost record.** One bit made the last batch's offset equal to the log's end. The next batch was larger than a fetch, so the followers saw no overlap, and logged the old record again. See [late-2](bugs/late-2.md).
+- **`apply` asked for `--same-meaning`** in a job with a call. The engine's own codecs had moved to another package, and so passed for the job's.
+- During a change of leader, `erase` once ended with "coordinator-0 does not lead; ask coordinator-1", and did not ask that one itself.
+- Three drafts of `together.py` ended on faults of their own. One waited for all replicas to be in sync at once, which on a busy machine they seldom are. One had a clash of names.
+  One did not sync the old disk that it had put back, so a power cut emptied those files. The brokers then rightly waited, and named that disk.
+
+### The checkers had become weaker
+
+Since headers name strands, "no owner sends after a later one" was compared only within a strand. A former owner's record that was planted behind its successor's, in another strand of the bin, passed `Verdict` and `relay/model.py`.
+Both now compare whole bins, and notice it. `DoctorVerdict` runs to its end again, and finds each of its 43 planted faults. The first run of seed 106001 above had the weaker checker.

@@ -35,11 +35,13 @@ class Together(Asking, Keeping):
         self.payments.producer.flush(PATIENCE)
 
     def apply(self):
-        """The new jar has another fingerprint, and the same results."""
+        """The new jar has another fingerprint, and the same results. Moves are due at about its time."""
         jar = shutil.copy(self.folder / "relay.jar", self.folder / f"relay-{time.time_ns()}.jar")
         with zipfile.ZipFile(jar, "a") as entries:
             entries.writestr("release", jar.name)
         self.cluster.configure({"job": jar, "param.release": time.time_ns()})
+        for seconds, worker in zip([5, 9, 14], WORKERS):
+            self.hand_on(worker, f"&plannedMs={int((time.time() + seconds) * 1000)}")
         self.insist("apply", "--wait")
 
     def give_up(self):
