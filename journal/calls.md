@@ -72,7 +72,8 @@ They had one broker, two workers with standbys and 100 places, on four cores of 
 
 So the seconds are a backlog from the start, which took half a minute to end. After that, ten times the calls wait a fifth longer and take the same processor time. Nothing was changed.
 
-**A warm job with HTTP at 5,000 a second has still not been timed.** The JDK's client alone needs over a core for that, and its one run on those four cores did not finish within a minute of its input's end.
+**A warm job with HTTP at 5,000 a second has still not been timed.** On those four cores, one run with 100 places did not finish within a minute of its input's end.
+Another with 400 gave each of 700,000 calls its one result, but never caught up in its 140 s. Its p50 rose to 60 s in the third tenth, and was 18 s in the last. A call took the writers 54 µs, the callers 9 and the client 87.
 Three runs without HTTP and at a load of four to eight times the cores were far worse too: a p50 of 3.3 s at 5,000 a second, one that never finished, and one at 500 a second whose output came a minute late.
 The second's workers logged stalls at ordinary places, as starved threads do. The others' logs were not kept.
 
