@@ -222,6 +222,7 @@ class HotWorkersTest {
                     .as("the bins that are not pinned, of which one alone is too little to move")
                     .isSubsetOf(BinSet.range(24, 32).stream().boxed().toList())
                     .hasSizeGreaterThanOrEqualTo(7);
+            assertThat(scene.leader().status().workers().getFirst().bins()).isBetween(24, 25);
             assertThat(scene.leader().status().control().hot()).containsOnlyKeys("w1");
 
             var _ = scene.leader().unpin(0, BinSet.EMPTY);
