@@ -262,7 +262,7 @@ These entries hold methods and findings more than choices.
 | [A shorter way for alerts](relay.md) | A few exchange records ride with the frontier reports. Direct frontiers gain little more, and are hard to make safe. |
 | [Going on without a slow follower](slow-followers.md) | A leader compares its two followers, and Kafka takes the slow one out of the in-sync set. |
 | [How much the tests may load a machine](test-load.md) | Fewer clusters at a time, and no optimising compiler for processes that end soon. |
-| [Timing the event's path and the controller together](late-relief.md) | An event costs what it did, but a surge is relieved later. |
+| [Timing the event's path and the controller together](late-relief.md) | An event costs what it did, but hedges delayed the relief of a surge. That is cured, and M6 is still open. |
 | [400 workers on their own machines](four-hundred-workers.md) | Where the time goes at full size, on the way to 0.7.0. |
 | [The defaults, and a busy leader](defaults-on-many-machines.md) | On separate machines the defaults hold, at five times the typical latency. A leader with too small a heap lost the lead again and again. |
 | [The kernel and the features](kernel-and-features.md) | The ledger's parts, the cycle in `core`, and why `api` keeps its inner packages. |

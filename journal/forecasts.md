@@ -19,7 +19,8 @@ Once a minute, `DayShape` adds each bin's load to the mean of that quarter of an
 | First day, with the autopilot | 6,723 | 4,929 |
 | The day after that | 0 | 1,462 |
 
-The last row does not show what the forecast gains by itself, since the first day's moves had spread the rushing lanes already. The second does. No forecast has run with real workers, in the simulator or as processes.
+The last row does not show what the forecast gains by itself, since the first day's moves had spread the rushing lanes already. The second does. No forecast has run with processes.
+In the whole runs from seed 1,850,000,000 on, surges come every 7.2 s, and the leader's day is as long. The first 60 passed, and 32 of them made 70 such plans in all. With days of 15 to 45 s and the usual surges, the three seeds that we tried made none.
 
 | Other design | Why not |
 |---|---|

@@ -79,7 +79,9 @@ The next run should record, in each second, which lane holds the alerts' frontie
 ## Drift
 
 A standby that has hedged finds its own drift at the next mark, but may be gone by then. So its record has each bin's last digest, which the other holders compare, and a successor's scan finds hedged records too.
-Two gaps remain, and each needs the standby's copy to be lost before the next mark. One is a record that only the owner computes, which the later stage then drops as late. The other is an owner that is over 65,536 exchange records ahead.
+That missed a record which only the owner computes, and which the later stage then drops as late, unless another followed it. So the record also names each bin's next ordinal, and the others check that their record of that ordinal is no earlier than the hedge's end.
+One sum for all bins would be smaller, but those may have several owners. Leaving out the bins that have sent nothing would blame an owner whose checkpoint is ahead of its mark. An owner now notes 8 bytes more for each exchange record, which was not timed. 48 seeds with late owners reported no false drift.
+One gap remains, as hedge-1: the owner is over 65,536 exchange records ahead, and the standby's copy is lost before the next mark.
 After an accepted loss, a successor's scan also passes over hedged records.
 
 ## Checks

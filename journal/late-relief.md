@@ -1,7 +1,7 @@
 # Timing the event's path and the controller together
 
 The hooks for erasure, strands, hedging and the gate had not been timed together, and the controller's latest rules had not been timed with processes.
-**An event costs about what it did, but a tripled worker is relieved much later than before. M5 and M6 are both missed.**
+**An event costs about what it did, but a tripled worker was relieved much later than before.** That has since been [traced and cured](#why-relief-was-late).
 
 ## Method
 
@@ -51,7 +51,7 @@ The target is relief in 2 s, with no output waiting 300 ms. Waits are in ms, and
 Only completed steps are counted. No worker was seen to be demoted, and no bin moved twice.
 
 **Both builds miss M5, and the new one has regressed.** The old one meets the 2 s, and misses only by its alerts. The new one misses both parts in all three runs, and its worst run was not the disturbed one.
-The cause was not traced, and 101 commits lie between the builds. Their bisection with this command is the next step.
+101 commits lie between the builds.
 
 ## M6: the rush hour moves
 
@@ -77,3 +77,73 @@ No cluster made a plan in its eight seconds of even load. The scores' p99 in tha
 |---|---|---|
 | Old | 51, 63, 34 | 50, 28, 123 |
 | New | 21, 21, 22 | 24, 29, 29 |
+
+## Why relief was late
+
+A bisection with M5's command, of one run for each build, pointed at hedging.
+
+| Build | Relieved after | Scores' p99, ms |
+|---|--:|--:|
+| 36bd7e42 | 1 s | 125 |
+| 83f1fbd0, the first with hedging | 7 s | 520 |
+| 870f260b to 32e1d5c1 | 9 s or more | |
+| bfd792ac to 4fb576bb, with 59993365, from which standbys hurry while they hedge | | 1,600 to 1,848 |
+
+An overloaded owner is late all the time, so its standbys hedge all the time. In a traced run, the first plan came after 0.27 s, but none of its three steps got ready, and all were rolled back 2.5 s later.
+Each taker spent 36% of its thread on its own events, 37% on following, 8% on the log, and 14% to 22% on upkeep, where it had spent 8%. The lane's new load asked for 24% more.
+Standbys that hedged ran in the share of later stages, whose slice comes before the followers'. So the bins that were to move got a tenth of the thread, and needed about 18%.
+
+Mending that was not enough. These are the scores' longest wait, and their p99 from the third second on, in ms, in two scenes of `HotWorkersTest`. Each row adds to the one above.
+
+| Change | One lane at 4.2 times, the others at 1.2 | 4.4 and 1.1 | With processes, one run each on a crowded machine |
+|---|---|---|---|
+| None | 176, 142 | 663, 646 | Not relieved in 10 s |
+| Hedges have their own share, and only a tenth beside followers | 166, 107 | 480, 439 | Two steps took 1.3 s to get ready, and a third was rolled back |
+| A standby that is within 150 ms takes the bins with no further proof | 139, 29 | 461, 403 | All steps ended by 0.5 s, but one taker got 61 of 104 bins and turned hot |
+| Takers fill up alike | 81, 29 | 430, 413 | |
+| A surge's first reports count as a load of 130%, whatever they say | 77, 25 | 90, 20 | See below |
+
+The first reports had given 99% to 211% with processes, and up to 403% in the simulator. Too low a figure sheds too little. Too high a one does so too, since the takers seem full after a few bins. A floor of 130% alone left the second scene at 575 and 552.
+
+Three things went wrong on the way.
+
+- The simulator had not shown the regression, because its job's function could have timers, and standbys never hurry for such a job.
+- With no proof, a hot key went to a worker that could not carry it, and stayed there, 4 s late. Its cursor never reached the lane's end, so its time counted as a replay and not as load. A replay that was nearly level and falls behind now ends.
+- Filling takers by levels first let light bins pass heavy ones, and the simulated day then had 116 returns. Each taker now gets its bins heaviest first. That day has 122 late spells, of 33 s at most, and 55 returns in 18,959 moves. Before all this it had 122, 34 s, and 35 in 18,143.
+
+## After the cure
+
+These ran at 02f8bb97 on the machine and in the set-up above, with one replica, three clusters at a time. The host stole up to 2.5%.
+
+| M5 | Scores' longest wait | Alerts' | Relieved after | Plans | Checked |
+|---|--:|--:|--:|--:|---|
+| 1 | 254 | 299 | 1 s | 1 | Right |
+| 2 | 150 | 180 | 2 s | 2 | Right |
+| 3 | 186 | 227 | 1 s | 1 | Right |
+
+**M5 is met in this set-up,** once by a millisecond. `bench M5`, with three replicas, was not run.
+
+| M6, turns of 30 s | The rushing lane's p99 in each turn | Its worst second | Checked |
+|---|---|---|---|
+| 1 | 54, 30, 55 | 110, 88, 199 | No |
+| 2 | 59, 32, 51 | 189, 134, 251 | No |
+| 3 | 94, 32, 27 | 190, 149, 128 | No |
+| On 12 cores of a crowded machine, with the same engine | 59, 50, 36; all scores' 48, 46, 36 | 106, 127, 56 | Right, and no bin moved twice |
+
+A time limit of ours ended the first three during their checks, so they gave neither the p99 of all scores nor the bins that moved twice. No cluster of M5 made a plan under even load, nor did the fourth of M6.
+**M6 is not shown to be met, so the autopilot stays off for new jobs.** Nearly all of the excess is in a turn's first second: the first step begins after 180 to 360 ms, and its handoff takes 40 to 150 ms. Only a move ahead of the load can avoid that, as a [forecast](forecasts.md) makes from the second day on.
+
+## A hot worker without the autopilot
+
+`experiments/controller/benched.py` gives the scores' p99 in its last ten seconds. No worker was seen to be demoted.
+
+| Machine | Hot worker first | Control | Checked |
+|---|---|---|---|
+| Quiet, 8 cores | The worst second had 58 ms or less | Up to 86 | No, for the same time limit |
+| Crowded, 12 cores | 80 | Not run | Right |
+| The same | 105 | 28, but calibrated to half the rate | Right |
+| The same | **Over 16 s** | 35 | Right |
+
+**So twice the control is missed.** In the last run, the hot worker was about 2 s behind when its output stopped being acknowledged. It went on applying events with 95% of its thread, and gave the log 1% or less, while the load's own appends took under 35 ms.
+After 12 s it was evicted for not reaching the log. Its cold standbys then replayed for 12 s, and three workers could not carry the load. The other two runs on that machine also reported a wait for the log, and got over it.
+That is surge-2. Its cause was not traced, and no older build was tried. A guess is that in a backlog's long cycles no batch gets through within one lease.

@@ -519,3 +519,4 @@ The reader wrote none of these changes, and read their diffs without running the
 | `testing/run` gives six modules only the first compiler, and runs fewer at once | Every test still runs. Those modules no longer meet the optimising compiler or as much contention, but for `HarnessesTest`. |
 | `ArchitectureTest` lists the package `hedge` | As strict. |
 | `EvacuationTest` sets its first trio apart by hand, since small clusters no longer are | By a further reader: the same assertions, but **it no longer covered the layout of 6 to 17 brokers,** where lanes were shared 40 to 20. That is fixed, and has a case of its own. |
+| `HotWorkersTest` lets a hot worker keep one of its eight unpinned bins | By a further reader: **weaker by that bin,** which weighs 1.5% of a thread, where no plan is made for under 5%. It is stricter on which bins move. |
