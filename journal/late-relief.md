@@ -142,7 +142,7 @@ A time limit of ours ended the first three during their checks, so they gave nei
 | Quiet, 8 cores | The worst second had 58 ms or less | Up to 86 | No, for the same time limit |
 | Crowded, 12 cores | 80 | Not run | Right |
 | The same | 105 | 28, but calibrated to half the rate | Right |
-| The same | **Over 16 s** | 35 | Right |
+| The same | **19,589** | 35 | Right |
 
 **So twice the control is missed.** In the last run, the hot worker was about 2 s behind when its output stopped being acknowledged. It went on applying events with 95% of its thread, and gave the log 1% or less, while the load's own appends took under 35 ms.
 After 12 s it was evicted for not reaching the log. Its cold standbys then replayed for 12 s, and three workers could not carry the load. The other two runs on that machine also reported a wait for the log, and got over it.
