@@ -146,6 +146,8 @@ class SecuredClusterTest {
     private void outputIsRightThroughAMoveAndACrash() throws Exception {
         local.start("worker-1");
         await(() -> tidewater("status").contains("worker-1"));
+        // A starved load sends only a few events, which may leave out the vehicle that is looked up.
+        tidewater("load --prefill --duration 0s --vehicles 20 --state 1m --patience 2m".split(" "));
         load(1);
         tidewater("drain", "worker-0", "--wait");
         tidewater("undrain", "worker-0");
