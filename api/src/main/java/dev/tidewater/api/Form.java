@@ -111,7 +111,8 @@ public record Form(
     /// The same, for bytes that this codec or function reads.
     public Form readBy(Object code) {
         // By name, since a job's loader may have copies of the built-in codecs.
-        boolean isBuiltIn = code.getClass().getName().startsWith(Form.class.getPackageName() + ".");
+        boolean isBuiltIn = Stream.of("dev.tidewater.api.", "dev.tidewater.internal.")
+                .anyMatch(code.getClass().getName()::startsWith);
         return isBuiltIn ? this : new Form(kind, parts, id, flaws, true);
     }
 

@@ -29,6 +29,7 @@ import dev.tidewater.internal.graph.JobCodecs;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.sql.Timestamp;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Calendar;
 import java.util.Date;
@@ -363,6 +364,16 @@ class UpgradeMeaningTest {
                 .sessions("visits", ofDays(1), Aggregate.count())
                 .map(Windowed::value)
                 .sink("out", own));
+        assertThat(JobCodecs.between(graph, graph)).isEmpty();
+    }
+
+    @Test
+    void theEnginesOwnCodecsAreNotNamed() {
+        Service<String, String> service = Service.of(() -> (value, _) -> value, TEXT, Duration.ofSeconds(1));
+        Graph graph = graph(flow -> flow.source("in", TEXT, TEXT)
+                .call("ask", TEXT, service)
+                .map(Object::toString)
+                .sink("out", TEXT));
         assertThat(JobCodecs.between(graph, graph)).isEmpty();
     }
 
