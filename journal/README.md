@@ -82,7 +82,7 @@ row. *Correctness* marks a choice that was made for right results and not for sp
 | [Events per CPU-second](throughput.md) | Prefetching, the Vector API, strides and compiling late | Prefetching took an event from 3,280 to 2,340 ns. The second round gave 1.8 times in all, which was 1.6 times Flink. A later run on eight cores was only level with it. |
 | [The event's path](event-path.md) | Better foresight of memory, and no new layout or fusing | About a quarter less in the harness, and 13% more events per CPU-second in one pair of T1-long runs. Three times Flink was not reached. |
 | [Blocks, links and sweeps](blocks-and-links.md) | One door for input, a class for each operator, and a backlog run bin by bin | 1.41 to 1.46 times 0.6.0's events per CPU-second in T1-long, side by side. It is 1.4 to 1.8 times Flink's. |
-| [An event's budget](event-budget.md) | Every thread of T1-long profiled, and the compiler allowed to inline more | About 5% less for an event. The bare loop takes about all that three times Flink would leave the writers. |
+| [An event's budget](event-budget.md) | Every thread of T1-long profiled, and the compiler allowed to inline more | About 5% less for an event, and 1.74 to 1.95 times Flink. The bare loop takes all that three times Flink would leave the writers. |
 | [Agendas and closings in blocks](agendas-in-blocks.md) | One call for all inputs, and a queue of bytes for events that wait in order | A waiting event costs 10% to 27% less in a harness, and a window about 5%. |
 | [Well-placed events wait in the log](gate.md) | A cursor reads ahead for its frontier, and stores an event only if a misplaced record comes first | A backlog takes 1.03 to 1.16 times a declared source's time. A fresh event still waits about 20 ms longer. |
 | [A window's top list](top.md) | It stays as bytes, and a value enters by a binary search | A top 1,000 costs 17 µs a value, where it cost 370. |

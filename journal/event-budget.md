@@ -5,7 +5,7 @@
 T1-long [last gave](blocks-and-links.md#beside-flink-with-no-neighbours) 1.43 to 1.84 times Flink's events for each CPU-second. Twice is the least that counts, and three times is the aim.
 Strands, hedging and digests had joined the engine since, so this work began with a profile of every thread in that case.
 
-**Three times is missed.** The profile shows no cost of the newer features, and the changes below gain about 5%.
+**Twice is missed in all three checked runs, which gave 1.74 to 1.95 times.** The profile shows no cost of the newer features, and the changes below gain about 5%.
 
 ## The budget
 
@@ -65,6 +65,27 @@ The profiles were from a crowded machine, where misses and interruptions cost mo
 | Inlining up to 16,000 bytes, or fewer cuts in the path | The best rounds took 729 and 754, or 712 and 716 ns, against 689 and 672. |
 | No unrolling, no safepoints in loops, 64-byte copies, trusted final fields, or earlier prefetching for allocations | The best rounds took 674 to 742 ns, against 672 to 738. |
 
+## Beside Flink
+
+`./tidewater bench T1-long --peer flink` ran three times at f261d292, with no run discarded, on a 32-processor EPYC machine that ran nothing else. Its files were in memory, and 56 GiB of that had been touched before.
+Every output of Tidewater and every score of Flink was checked.
+
+| | First | Second | Third |
+|---|--:|--:|--:|
+| Tidewater, thousands of events for each CPU-second | 561 | 518 | 568 |
+| Flink | 289 | 298 | 303 |
+| **The ratio** | **1.95** | **1.74** | **1.87** |
+| Flink's ns an event | 3,466 | 3,353 | 3,301 |
+| Tidewater's | 1,781 | 1,932 | 1,761 |
+| Of those, the writers | 1,302 | 1,368 | 1,290 |
+| Compilers | 131 | 151 | 114 |
+| Coordinators, about | 100 | 135 | 105 |
+| Checkpoints | 96 | 104 | 83 |
+| The collector | 59 | 89 | 71 |
+| Processors waited for the host, s | 2.1 | 0.6 | 0.7 |
+
+Both engines were faster than in the earlier runs, in which the host stole 14 to 66 s. So most of the rise from 400,000 is the machine's, and the changes' own gain is the 5% above.
+
 ## Panes and bridges
 
 Neither was built. Both change what a job stores, so they need new rules and a round of fault tests.
@@ -74,17 +95,8 @@ Neither was built. Both change what a job stores, so they need new rules and a r
 
 ## What stands in the way of three times
 
-Flink has taken 3,560 to 4,610 ns an event on a quiet host, so three times allows 1,190 to 1,540. In the two runs above in which the host stole nothing, an event took:
+Twice Flink allows 1,650 to 1,730 ns an event in those runs, which takes 3 to 13% less. Three times allows 1,100 to 1,160, which is less than the writers alone.
 
-| Threads | ns |
-|---|--:|
-| The writers | 1,354; 1,409 |
-| Compilers | 131; 167 |
-| Coordinators | 105; 116 |
-| Checkpoints | 87; 114 |
-| The collector | 84; 112 |
-| All, with smaller and short-lived threads | 1,876; 2,010 |
-
-The threads beside the writers take 520 to 600 ns, so the writers would have to come down to between 600 and 1,000. The harness has no Kafka, closings, checkpoints or upkeep, and its best rounds take 670 to 740.
-So the bare loop already takes about all that the writers may, and no compiled method has more than an eighth of them. Three times needs code that is generated for each job, works on cells in place and allocates nothing.
+All but the writers takes 470 to 560 ns, so the writers would have to come down from 1,300 to between 550 and 680. The harness has no Kafka, closings, checkpoints or upkeep, and its best rounds take 670 to 740.
+So the bare loop already takes all that the writers may, and no compiled method has more than an eighth of them. We expect three times to need code that is generated for each job, works on cells in place and allocates nothing.
 That would also spare most of the collector's work, but it takes another API for codecs.
