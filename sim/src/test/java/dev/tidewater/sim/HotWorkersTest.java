@@ -19,6 +19,7 @@ import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.cluster.WorkerNode;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Machine;
+import dev.tidewater.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -165,6 +166,19 @@ class HotWorkersTest {
                     .as("the second round")
                     .isLessThan(50);
             assertThatNobodyIsBlamed(scene);
+        }
+    }
+
+    /// Its events ask for 119% of the thread, and its three standbys hedge for it all the time.
+    @Test
+    @KnownBug(id = "surge-2", failsWith = "it cannot reach the log")
+    void withoutTheAutopilotAnOverloadedWorkerIsLateButNotEvicted() {
+        try (LoadedScene scene = warmScene(Extra.ALERTS, false)) {
+            feed(scene, 16, 3.3, 1, 1, 1);
+
+            StatusView.WorkerView hot = scene.leader().status().workers().getFirst();
+            assertThat(hot.evicted()).isNull();
+            assertThat(hot.lagMs()).isBetween(1_000L, 4_000L);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tidewater.core.worker;
 
+import static dev.tidewater.core.worker.WorkerRig.BIN;
 import static dev.tidewater.core.worker.WorkerRig.LANE;
 import static dev.tidewater.core.worker.WorkerRig.SELF;
 import static java.util.Objects.requireNonNull;
@@ -15,8 +16,12 @@ import dev.tidewater.core.ledger.LedgerRecord;
 import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.log.Lease;
 import dev.tidewater.core.message.CoordinatorMessage;
+import dev.tidewater.core.message.CoordinatorMessage.Hedge;
 import dev.tidewater.core.model.LaneId;
+import dev.tidewater.core.model.Writer;
+import dev.tidewater.testing.KnownBug;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +57,39 @@ class OutputGuardsTest {
         rig.worker.doWork();
 
         assertThat(maySend()).isTrue();
+    }
+
+    /// An overloaded owner's duty cycles take 60 ms, and its three standbys each claim a hedge whenever they are
+    /// called.
+    @Test
+    @KnownBug(id = "surge-2", failsWith = "the cycles in which its exchange was shut")
+    void standbysThatHedgeDoNotCostABusyOwnerItsLease() {
+        assertThat(shutCycles(3))
+                .as("the cycles in which its exchange was shut")
+                .isZero();
+    }
+
+    @Test
+    void longCyclesAloneCostItNoLease() {
+        assertThat(shutCycles(0)).isZero();
+    }
+
+    private int shutCycles(int standbys) {
+        List<Writer> hedgers = IntStream.range(0, standbys)
+                .mapToObj(i -> new Writer(10 + i, "standby-" + i, 0))
+                .toList();
+        hedgers.forEach(hedger -> rig.record(new LedgerRecord.Follow(1, BIN, hedger)));
+        int shut = 0;
+        for (int cycle = 0; cycle < 200; cycle++) {
+            for (long ms = 0; ms < 60; ms += Hedge.REPEAT_MS) {
+                long nowMs = rig.time.nowMs += Hedge.REPEAT_MS;
+                hedgers.forEach(hedger ->
+                        rig.record(new LedgerRecord.Hedged(hedger.id(), 0, BIN, nowMs, nowMs, List.of(), List.of())));
+            }
+            rig.worker.doWork();
+            shut += maySend() ? 0 : 1;
+        }
+        return shut;
     }
 
     private boolean maySend() {
