@@ -3,11 +3,13 @@ package dev.tidewater.core.coordinator.moves;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidewater.core.base.BinSet;
 import dev.tidewater.core.coordinator.Rig;
 import dev.tidewater.core.coordinator.StubWriter;
 import dev.tidewater.core.coordinator.planning.Start;
 import dev.tidewater.core.coordinator.view.MoveView;
 import dev.tidewater.core.ledger.LedgerRecord;
+import dev.tidewater.core.ledger.Tenure;
 import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.plan.PaceLimits;
@@ -165,6 +167,26 @@ class ReliefTest {
             assertThat(rig.leader().moves()).filteredOn(this::isAwaited).hasSize(1);
         }
         assertThat(rig.records(LedgerRecord.Assign.class)).hasSize(placements);
+    }
+
+    /// Both steps are set aside, and one is tried again. A writer reports no bin as ready that is not awaited.
+    @Test
+    @KnownBug(id = "shrink-77", failsWith = "the lanes whose bins are awaited again")
+    void twoMovesOfTheSameBinsGoOnOnceTheirDestinationHasRoom() {
+        rig.writer("w1").lagMs = 5_000;
+        rig.run(2_000);
+        for (int order = 0; order < 2; order++) {
+            rig.await(rig.leader().move(0, BinSet.range(0, 2), "w1", Tenure.AT_ONCE, Start.NOW));
+        }
+        rig.run(20_000);
+        assertThat(rig.leader().moves())
+                .hasSize(2)
+                .allMatch(step -> step.detail().equals("waits for capacity on w1"));
+        assertThat(awaitedLanes()).isEmpty();
+
+        rig.writer("w1").lagMs = 0;
+        rig.run(5_000);
+        assertThat(awaitedLanes()).as("the lanes whose bins are awaited again").hasSize(1);
     }
 
     /// The stubs forward nothing, so the leader also makes them spare forwarders, which is no part of a move.
