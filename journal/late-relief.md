@@ -146,4 +146,4 @@ A time limit of ours ended the first three during their checks, so they gave nei
 
 **So twice the control is missed.** In the last run, the hot worker was about 2 s behind when its output stopped being acknowledged. It went on applying events with 95% of its thread, and gave the log 1% or less, while the load's own appends took under 35 ms.
 After 12 s it was evicted for not reaching the log. Its cold standbys then replayed for 12 s, and three workers could not carry the load. The other two runs on that machine also reported a wait for the log, and got over it.
-That is surge-2. Its cause was not traced, and no older build was tried. A guess is that in a backlog's long cycles no batch gets through within one lease.
+That is [surge-2](bugs/surge-2.md): the worker fell behind in its ledger, which its standbys' hedges filled.
