@@ -95,7 +95,7 @@ class Asking(Run):
 
     def start_from_final(self):
         self.kill(*COORDINATORS, *WORKERS)
-        self.cluster.configure({"store": self.stores / f"store-{time.time_ns()}", "lanes": self.lanes, "bins": self.cluster.settings["bins"] + 8})
+        self.cluster.configure({"store": self.stores / f"store-{time.time_ns()}", "lanes": self.lanes, "bins": int(self.cluster.settings["bins"]) + 8})
         self.insist("create", "--from", self.final)
         self.start(*COORDINATORS, *WORKERS)
 

@@ -1,12 +1,13 @@
 #!/usr/bin/python3
 """Runs Together.java, with the arguments of run.py. Each round erases keys and takes the next of STEPS, while the faults of asking.py
 and keeping.py take turns with power cuts, and with brokers that return with an old or empty disk. It needs seven free loop devices."""
-import os, sys, zipfile
+import os, socket, sys, zipfile
 sys.dont_write_bytecode = True
 os.environ.setdefault("STEPS", "give_up,more_bins,retry,restore,apply,more_lanes,savepoint")
 from asking import *
 from confluent_kafka import KafkaException
 from keeping import Keeping
+from nodes import PORTS
 import disks, payments
 
 DISKS = [*BROKERS, *WORKERS, "stores"]
@@ -74,13 +75,18 @@ class Together(Asking, Keeping):
         """On a busy machine some follower is always left out as slow, so each need only have been in sync once."""
         seen = set()
 
+        def runs(name):
+            """Until it does, the others may list it as in sync from before."""
+            with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", PORTS[name][0]), 1):
+                return (self.cluster.folder / name / "data/tidewater-caught-up").read_text().startswith("yes")
+
         def in_sync():
             with contextlib.suppress(KafkaException):
                 partitions = {(name, n): each for name, topic in self.admin.list_topics(timeout=5).topics.items() for n, each in topic.partitions.items()}
                 seen.update((name, broker) for name, each in partitions.items() if each.leader >= 0 for broker in each.isrs)
                 return partitions and seen >= {(name, broker) for name, each in partitions.items() for broker in each.replicas}
 
-        if not wait_for(lambda: in_sync() and all(list((self.cluster.folder / name).glob("*/tidewater-caught-up")) for name in BROKERS), PATIENCE):
+        if not wait_for(lambda: all(map(runs, BROKERS)) and in_sync(), PATIENCE):
             raise TimeoutError("some broker has not been in sync within two minutes of the repair")
 
     def cut_power(self, nodes, folders):
