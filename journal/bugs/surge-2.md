@@ -6,4 +6,4 @@
 - **A wrong guess** was that no batch gets through a backlog's long cycles within one lease. The cycles took about 65 ms, and the worker sent 30 requests a second throughout.
 - **Evidence.** In the simulator, a lane's load asked for 108% or 119% of a thread, with the autopilot off. Its ledger grew by 150 records a second, and in all three scenes the owner was evicted after about 14 s, for the same reason. The real run's ledger was not examined.
 - **Tests.** `OutputGuardsTest.standbysThatHedgeDoNotCostABusyOwnerItsLease`, with a control that has no hedges, and `HotWorkersTest.withoutTheAutopilotAnOverloadedWorkerIsLateButNotEvicted`.
-- **Fix.** Not made. Both tests pass if `LaneWorker` gives hedges a limit of their own.
+- **Fix.** `LaneWorker` gives hedges a limit of their own, of 256 in a cycle. They change no holding. It has not been run or timed with processes.

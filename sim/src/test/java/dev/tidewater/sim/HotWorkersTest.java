@@ -19,7 +19,6 @@ import dev.tidewater.sim.cluster.Setup;
 import dev.tidewater.sim.cluster.WorkerNode;
 import dev.tidewater.sim.world.Dice;
 import dev.tidewater.sim.world.Machine;
-import dev.tidewater.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -171,7 +170,6 @@ class HotWorkersTest {
 
     /// Its events ask for 119% of the thread, and its three standbys hedge for it all the time.
     @Test
-    @KnownBug(id = "surge-2", failsWith = "it cannot reach the log")
     void withoutTheAutopilotAnOverloadedWorkerIsLateButNotEvicted() {
         try (LoadedScene scene = warmScene(Extra.ALERTS, false)) {
             feed(scene, 16, 3.3, 1, 1, 1);

@@ -19,7 +19,6 @@ import dev.tidewater.core.message.CoordinatorMessage;
 import dev.tidewater.core.message.CoordinatorMessage.Hedge;
 import dev.tidewater.core.model.LaneId;
 import dev.tidewater.core.model.Writer;
-import dev.tidewater.testing.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,7 +61,6 @@ class OutputGuardsTest {
     /// An overloaded owner's duty cycles take 60 ms, and its three standbys each claim a hedge whenever they are
     /// called.
     @Test
-    @KnownBug(id = "surge-2", failsWith = "the cycles in which its exchange was shut")
     void standbysThatHedgeDoNotCostABusyOwnerItsLease() {
         assertThat(shutCycles(3))
                 .as("the cycles in which its exchange was shut")

@@ -61,6 +61,10 @@ import org.jspecify.annotations.Nullable;
 /// A writer's part in one lane. It reads the lane's ledger, gives each of its parts a turn, and ticks an idle lane.
 public final class LaneWorker implements AutoCloseable {
     private static final int LEDGER_RECORDS_PER_CYCLE = 4;
+    /// Hedges change no holding, and come fastest when an owner's cycles are longest. It has to keep up with them,
+    /// since it confirms its leases at the ledger's end.
+    private static final int HEDGES_PER_CYCLE = 256;
+
     private static final int COMPARED_PER_CYCLE = 4_096;
     /// How long any lane is given to move its time on by itself.
     private static final long TICK_DELAY_MS = 2;
@@ -214,9 +218,14 @@ public final class LaneWorker implements AutoCloseable {
 
     private boolean readLedger() {
         int count = 0;
+        int hedges = 0;
         for (LedgerReader.Entry entry;
-                count < LEDGER_RECORDS_PER_CYCLE && !isEvicted() && (entry = ledgerReader.next()) != null;
+                count - hedges < LEDGER_RECORDS_PER_CYCLE
+                        && hedges < HEDGES_PER_CYCLE
+                        && !isEvicted()
+                        && (entry = ledgerReader.next()) != null;
                 count++) {
+            hedges += entry.record() instanceof LedgerRecord.Hedged ? 1 : 0;
             heedTakeover();
             rejecter.onRecord(entry);
             hedger.onRecord(entry);
