@@ -5,4 +5,4 @@
 - **Cause.** Two moves sent the same two bins to one writer, and both were set aside while it was overloaded. One was then tried again, but `Mover.setAside` still named its bins for the other's sake, so the writer kept them as standbys and never reported them ready. The other waited for the first to end. It would have gone on if all its bins were warm standbys, but a takeover had made the writer the owner of one.
 - **Effect.** The moves wait, and `status` says that capacity is short. With the pin's limit put back to an hour, the run broke no check but that of progress. The cause needs no lowered threshold.
 - **Test.** `ReliefTest.twoMovesOfTheSameBinsGoOnOnceTheirDestinationHasRoom`.
-- **Fix.** Not made. The test and the seed pass if the bins of a step that is being tried do not count as set aside.
+- **Fix.** The bins of a step that is being tried do not count as set aside. The seed then passes.

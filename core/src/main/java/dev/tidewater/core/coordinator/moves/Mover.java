@@ -318,14 +318,20 @@ public final class Mover {
         }
     }
 
-    /// The bins that a writer keeps for steps that it cannot carry now. They get only its spare time.
+    /// The bins that a writer keeps only for steps that it cannot carry now. They get only its spare time.
     public BinSet setAside(LaneId lane, Member member) {
-        return active.stream()
-                .filter(move -> move.isSetAside()
-                        && member.equals(move.destination())
-                        && move.step().lane().equals(lane))
-                .map(move -> move.step().bins())
-                .reduce(BinSet.EMPTY, BinSet::union);
+        BinSet aside = BinSet.EMPTY;
+        BinSet tried = BinSet.EMPTY;
+        for (Move move : active) {
+            if (member.equals(move.destination()) && move.step().lane().equals(lane)) {
+                if (move.isSetAside()) {
+                    aside = aside.union(move.step().bins());
+                } else if (move.phase() == Move.Phase.COPYING) {
+                    tried = tried.union(move.step().bins());
+                }
+            }
+        }
+        return aside.minus(tried);
     }
 
     /// Whether steps wait because a worker cannot carry them.

@@ -171,7 +171,6 @@ class ReliefTest {
 
     /// Both steps are set aside, and one is tried again. A writer reports no bin as ready that is not awaited.
     @Test
-    @KnownBug(id = "shrink-77", failsWith = "the lanes whose bins are awaited again")
     void twoMovesOfTheSameBinsGoOnOnceTheirDestinationHasRoom() {
         rig.writer("w1").lagMs = 5_000;
         rig.run(2_000);
