@@ -264,5 +264,6 @@ These entries hold methods and findings more than choices.
 | [How much the tests may load a machine](test-load.md) | Fewer clusters at a time, and no optimising compiler for processes that end soon. |
 | [Timing the event's path and the controller together](late-relief.md) | An event costs what it did, but hedges delayed the relief of a surge. That is cured, and M6 is still open. |
 | [400 workers on their own machines](four-hundred-workers.md) | Where the time goes at full size, on the way to 0.7.0. |
+| [The runs of release 0.7.0](release-0.7.0.md) | A terabyte on 400 workers, 1,000 workers, and a rising rate. All outputs were right, and the leader's machine was the limit. |
 | [The defaults, and a busy leader](defaults-on-many-machines.md) | On separate machines the defaults hold, at five times the typical latency. A leader with too small a heap lost the lead again and again. |
 | [The kernel and the features](kernel-and-features.md) | The ledger's parts, the cycle in `core`, and why `api` keeps its inner packages. |
