@@ -244,7 +244,8 @@ These entries hold methods and findings more than choices.
 | [0.5.0 timed against 0.4.0](timing-0.5.0.md) | Each run of both releases, in turn, and of Flink. |
 | [One simulated run with every feature](whole-run.md) | It found four bugs where features meet. |
 | [What the fixes of 0.6.0 cost](timing-0.6.0.md) | Each run of both releases, in turn. |
-| [A drain timed against 0.6.0](timing-0.7.0.md) | Each run of P1, in turn. The fleets' windows come sooner, and the other sinks' latencies overlap. |
+| [Timing 0.7.0](timing-0.7.0.md) | Every target, met, missed or not timed, and each run beside 0.6.0, the first whole version, Flink and Kafka Streams. |
+| [Figures from before 0.7.0](earlier-figures.md) | The last figure of each case before the release was timed. |
 | [Which holes are no news](accepted-holes.md) | One acceptance covers the holes that the sinks have, and a later hole is still found. |
 | [One log of arrivals](arrival-log.md) | Bridged records that count on arrival keep their partition's order in later stages. |
 | [Clocks in dispute](clocks-in-dispute.md) | What nodes do while they cannot tell whose clock is right. |
