@@ -196,3 +196,32 @@ These runs shared eight cores, on a machine whose load was two to seven times it
 
 Since headers name strands, "no owner sends after a later one" was compared only within a strand. A former owner's record that was planted behind its successor's, in another strand of the bin, passed `Verdict` and `relay/model.py`.
 Both now compare whole bins, and notice it. `DoctorVerdict` runs to its end again, and finds each of its 43 planted faults. The first run of seed 106001 above had the weaker checker.
+
+### The release's code
+
+The code froze at dcd4ca14, and two further fixes made 943746a3 the release's. These runs had sixteen cores, with up to four clusters on them, on a machine whose load was one to four times its cores.
+Each run of `all-faults.py` had `--partitioning any --life lanes savepoint`, and two lost logs.
+
+| Commit | Scene | Verdict |
+|---|---|---|
+| dcd4ca14 | `all-faults.py 106001`: 800,526 inputs | Every promise was kept. |
+| dcd4ca14 | `asking 407202 --old`, `first-batch.py`, `bad-batch` and `bad-offset` | No fault |
+| dcd4ca14 | `together 407203`, with 1,024 bins and both compilers | The script crashed at its restore. Once mended, it found no fault in 56,286 inputs. |
+| dcd4ca14 | `together 407201 --sick`, twice | **No verdict,** as told below. |
+| 943746a3 | `all-faults.py 106001`: 682,010 inputs | All results were right. **It failed, since a coordinator stopped,** as told below. |
+| 943746a3 | `all-faults.py 407304`: 676,988 inputs | Every promise was kept. |
+| 943746a3 | `together 407301 --sick`: 97,346 inputs, 52,697 bridged ones, 15,020 payments, 6 power cuts, 3 replaced brokers' disks, 3,957 hedges, two resizes and a restore | No fault |
+| 943746a3 | `together 407303`, with 1,024 bins and both compilers: 66,003 inputs, 6 power cuts, 3 replaced brokers' disks, `apply` during moves, a savepoint and a restore | No fault. One lane erased 6 s late, as the manual allows. |
+| 943746a3 | `asking 407302 --old`, from 0.6.0: 44,852 inputs | No fault |
+| 943746a3 | `first-batch.py`, `bad-batch`, and all nine scenes of `bad-offset` | No loss and no double |
+
+- **The coordinator stopped on a signal, which very probably was not the product's doing.** Its shutdown hook ran while the script was holding it still, in the second in which the shell that had started the script ended.
+  A trial without Tidewater showed that a stopped process then gets SIGHUP there, and running ones do not. The script left out its last faults, a broker's old and empty disk.
+  That seed was not run again. Seed 407304 was added, with its shell kept open.
+- **The first run of 407201** cut the power while an emptied broker was still refilling, because the script misread that broker's note. The brokers waited for `go-on-without`, as the manual says.
+- **The second** was stopped in its last round, to free its cores. Its resize had then missed the agreed time for over three minutes, on starved cores. Other resizes there took up to three minutes.
+
+Of the 70 rows of fault scripts, 28 others ran, on bccd7473 or b4fe7e07, and all passed. `time-set-back.sh` first could not set up its fault, for lack of libfaketime. None of those ran on the release's code.
+
+This check did not cover latency, and so promise 4. Nor did it cover `Partitioning.JAVA`, S3, a stock Kafka, tables, times to live, state beyond memory, more than three workers, or a loss or a wrong clock in the job that has the new features.
+The rolling upgrade met no power cut, and its job had no bridge. `relay/run.py`, `keeping.py`, `erasing.py` and `drifting.py` share code that this check changed, and were not run by themselves afterwards.
